@@ -1,7 +1,5 @@
 package quire.registry;
 
-import quire.feature.queues.SqsFeature;
-
 import java.util.List;
 import quire.feature.compaction.CompactionFeature;
 import quire.feature.heap.HeapFeature;
@@ -9,6 +7,7 @@ import quire.feature.moves.MovesFeature;
 import quire.feature.moves.PinRequests;
 import quire.feature.producers.ProducersFeature;
 import quire.feature.queues.QueuesFeature;
+import quire.feature.queues.SqsFeature;
 import quire.feature.quotas.HoldingsExchange;
 import quire.feature.quotas.QuotasFeature;
 import quire.feature.retention.RetentionFeature;
@@ -36,7 +35,7 @@ public final class Features {
             new MovesFeature(), // messages 112 to 127
             PinRequests::new,
             new QueuesFeature(), // messages 208 to 223
- new SqsFeature(), // messages 192 to 199
+            new SqsFeature(), // messages 192 to 199
             new TransactionsFeature(), // messages 240 to 251
             new QuotasFeature(), // messages 144 to 151
             HoldingsExchange::new,

@@ -1,14 +1,11 @@
 package quire.kafka;
 
-import quire.feature.queues.SqsDesk;
-
-import quire.sqs.SqsServer;
-
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
+import quire.feature.queues.SqsDesk;
 import quire.kafka.auth.SaslGate;
 import quire.kafka.cluster.UnadvertisedBrokers;
 import quire.kafka.net.ClientPort;
@@ -18,15 +15,16 @@ import quire.kafka.quota.Accounts;
 import quire.kafka.spec.ApiSpec;
 import quire.security.Tls;
 import quire.security.admission.UnauthenticatedConnection;
+import quire.sqs.SqsServer;
 
 /** Serves Kafka's and SQS's clients on behalf of one node. */
 public final class KafkaServer implements AutoCloseable {
     private final ClientPort port;
     private final FrontEnd frontEnd;
- private final @Nullable SqsServer sqs;
+    private final @Nullable SqsServer sqs;
 
     private KafkaServer(ClientPort port, FrontEnd frontEnd, @Nullable SqsServer sqs) {
- this.sqs = sqs;
+        this.sqs = sqs;
         this.port = port;
         this.frontEnd = frontEnd;
     }
@@ -49,15 +47,22 @@ public final class KafkaServer implements AutoCloseable {
             Broker broker,
             Supplier<QuorumView> quorum,
             List<ApiSpec> groupApis,
-            UnadvertisedBrokers unadvertised, @Nullable SqsDesk sqsDesk, @Nullable Tls tls)
+            UnadvertisedBrokers unadvertised,
+            @Nullable SqsDesk sqsDesk,
+            @Nullable Tls tls)
             throws IOException {
         ClientPort port = new ClientPort(config, broker);
         var frontEnd = new FrontEnd(config, broker, port.loops(), quorum, groupApis, unadvertised, tls);
-        SqsServer sqs = sqsDesk == null ? null : new SqsServer(sqsDesk, frontEnd.locator, frontEnd.accounts, port.loops(), config.limits(), tls);
- port.open(
+        SqsServer sqs = sqsDesk == null
+                ? null
+                : new SqsServer(sqsDesk, frontEnd.locator, frontEnd.accounts, port.loops(), config.limits(), tls);
+        port.open(
                 tls == null
                         ? trusting(frontEnd.trustedSessions())
-                        : new SaslGate(tls, frontEnd.locator, frontEnd.accounts, frontEnd.routes), sqs == null ? socket -> socket.channel().close() : sqs::serve, tls); return new KafkaServer(port, frontEnd, sqs);
+                        : new SaslGate(tls, frontEnd.locator, frontEnd.accounts, frontEnd.routes),
+                sqs == null ? socket -> socket.channel().close() : sqs::serve,
+                tls);
+        return new KafkaServer(port, frontEnd, sqs);
     }
 
     private static ClientSession.Reception trusting(Supplier<ClientSession> sessions) {
@@ -108,8 +113,8 @@ public final class KafkaServer implements AutoCloseable {
     @Override
     public void close() {
         if (sqs != null) {
- sqs.dismissClients().join();
-}
- port.close();
+            sqs.dismissClients().join();
+        }
+        port.close();
     }
 }

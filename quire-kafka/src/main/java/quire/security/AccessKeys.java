@@ -1,16 +1,17 @@
 package quire.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.file.Files;
-import java.util.HexFormat;
+
 import java.io.IOException;
 import java.io.InputStream;
-import quire.model.metadata.Login;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.util.Optional;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.Optional;
 import quire.input.TextFile;
+import quire.model.metadata.Login;
 
 /**
  * Makes logins' keys for SQS's API. A signature needs a shared secret, which a password's verifier isn't. So each key is derived from the
@@ -32,7 +33,8 @@ public record AccessKeys(String secret, Optional<String> flaw) {
 
     static AccessKeys read(Path file) {
         try (InputStream in = Files.newInputStream(file)) {
-            String secret = String.join("", TextFile.read(Secrets.SQS_KEY, in).lines()).strip();
+            String secret =
+                    String.join("", TextFile.read(Secrets.SQS_KEY, in).lines()).strip();
             return secret.length() >= LEAST_SECRET_CHARS
                     ? new AccessKeys(secret, Optional.empty())
                     : off("%s has fewer than %d characters".formatted(Secrets.SQS_KEY, LEAST_SECRET_CHARS));

@@ -26,7 +26,7 @@ public final class Secrets {
     public static final String NODE_CHAIN = "node.pem";
     public static final String NODE_KEY = "node.key";
     public static final String OPERATORS = "operators";
- public static final String SQS_KEY = "sqs.key";
+    public static final String SQS_KEY = "sqs.key";
 
     /** Ends a line of {@link #OPERATORS}, after a colon, if that login may only look. */
     public static final String READ_ONLY = "read-only";

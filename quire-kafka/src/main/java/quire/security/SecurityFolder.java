@@ -42,7 +42,7 @@ public final class SecurityFolder {
     private volatile Operators operators;
     private volatile long operatorsReadAtNanos;
     private volatile String whyPassedOver = "";
- private volatile AccessKeys accessKeys;
+    private volatile AccessKeys accessKeys;
     private List<String> logged = List.of();
     private Instant loggedAt = Instant.EPOCH;
 
@@ -53,7 +53,7 @@ public final class SecurityFolder {
         this.clock = clock;
         certificates = CertificateSet.of(CertificateSet.readFiles(path), Map.of(), host, clock.instant());
         accessKeys = AccessKeys.read(path.resolve(Secrets.SQS_KEY));
- operatorsReadAtNanos = System.nanoTime();
+        operatorsReadAtNanos = System.nanoTime();
         operators = Operators.read(path.resolve(Secrets.OPERATORS), new byte[0]);
         if (!operators.flaws().isEmpty()) {
             throw new IOException(operators.flaws().getFirst());
@@ -154,7 +154,7 @@ public final class SecurityFolder {
             warnings.add("the old certificates are still in use, since the new ones can't be: " + reason);
         }
         warnings.addAll(operators.flaws());
- accessKeys.flaw().ifPresent(warnings::add);
+        accessKeys.flaw().ifPresent(warnings::add);
         return warnings;
     }
 

@@ -1,7 +1,7 @@
 package quire.sqs;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** One of SQS's actions. */
 record Action(Kind kind, Preparation preparation) {

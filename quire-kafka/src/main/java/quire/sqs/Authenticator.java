@@ -1,19 +1,20 @@
 package quire.sqs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import quire.security.AccessKey;
-import quire.security.AccessKeys;
-import quire.kafka.Caller;
-import java.util.function.Consumer;
-import quire.kafka.FrontEndClock;
+
 import java.net.InetAddress;
-import quire.model.metadata.Login;
 import java.security.MessageDigest;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.Caller;
+import quire.kafka.FrontEndClock;
+import quire.model.metadata.Login;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.Tenants;
-import quire.security.Tls;
 import quire.model.metadata.Topic;
+import quire.security.AccessKey;
+import quire.security.AccessKeys;
+import quire.security.Tls;
 
 /**
  * Says whose one connection's requests are. Each has its own key. A signature can be checked only after the body, but a key's id can't
@@ -27,7 +28,8 @@ final class Authenticator {
 
     /** What takes eight HMACs to work out. */
     @SuppressWarnings("ArrayRecordComponent")
-    private record KnownKey(AccessKeys keys, String id, String scope, byte[] signingKey, Caller caller, String tenant) {}
+    private record KnownKey(
+            AccessKeys keys, String id, String scope, byte[] signingKey, Caller caller, String tenant) {}
 
     private final @Nullable Tls tls;
     private final Tenants tenants;
@@ -58,7 +60,8 @@ final class Authenticator {
             throw SqsError.SERVICE_UNAVAILABLE.because(keys.whyOff() + ".");
         }
         if (authorization.isEmpty()) {
-            throw SqsError.MISSING_AUTHENTICATION_TOKEN.because("The request must be signed, in its Authorization header.");
+            throw SqsError.MISSING_AUTHENTICATION_TOKEN.because(
+                    "The request must be signed, in its Authorization header.");
         }
         Signature signature = Signature.parse(authorization);
         signature.requireFitFor(head, clock.wallMillis());
@@ -70,7 +73,8 @@ final class Authenticator {
         }
         return new Identity(key.caller, key.tenant, signature.region(), body -> {
             if (!signature.matches(head, body, key.signingKey)) {
-                throw SqsError.SIGNATURE_DOES_NOT_MATCH.because("The signature isn't the one that this key's secret gives.");
+                throw SqsError.SIGNATURE_DOES_NOT_MATCH.because(
+                        "The signature isn't the one that this key's secret gives.");
             }
         });
     }
@@ -78,7 +82,8 @@ final class Authenticator {
     /** For a request that {@link #identify} has just found no key for, once a controller has confirmed the metadata. */
     SqsException refusal() {
         return latest == null
-                ? SqsError.INVALID_CLIENT_TOKEN_ID.because("No login has that access key. A new password changes a login's key.")
+                ? SqsError.INVALID_CLIENT_TOKEN_ID.because(
+                        "No login has that access key. A new password changes a login's key.")
                 : SqsError.ACCESS_DENIED.because("An operator has suspended this tenant.");
     }
 
@@ -101,7 +106,10 @@ final class Authenticator {
         Tenant tenant = tenants.named(Login.tenantOf(name));
         Login login = tenant == null ? null : tenant.login(name);
         AccessKey key = keys.of(login == null ? new Login(name, "") : login);
-        if (!MessageDigest.isEqual(key.accessKeyId().getBytes(UTF_8), signature.keyId().getBytes(UTF_8)) || tenant == null || login == null) {
+        if (!MessageDigest.isEqual(
+                        key.accessKeyId().getBytes(UTF_8), signature.keyId().getBytes(UTF_8))
+                || tenant == null
+                || login == null) {
             return null;
         }
         return new KnownKey(
@@ -115,12 +123,14 @@ final class Authenticator {
 
     /** Any web page can have a browser send a form to this machine. */
     private static Identity trust(RequestHead head, @Nullable Signature signature) {
-        if (!head.header("origin").isEmpty() || (head.method().equals("GET") && head.header("user-agent").startsWith("Mozilla/"))) {
+        if (!head.header("origin").isEmpty()
+                || (head.method().equals("GET") && head.header("user-agent").startsWith("Mozilla/"))) {
             throw SqsError.ACCESS_DENIED.because("While authentication is off, a browser may not use this API.");
         }
         String tenant = signature == null ? Topic.DEFAULT_TENANT : signature.keyId();
         if (!Tenant.isLegalName(tenant)) {
-            throw SqsError.INVALID_CLIENT_TOKEN_ID.because("While authentication is off, the access key's id must be a tenant's name.");
+            throw SqsError.INVALID_CLIENT_TOKEN_ID.because(
+                    "While authentication is off, the access key's id must be a tenant's name.");
         }
         return new Identity(Caller.ANYONE, tenant, signature == null ? DEFAULT_REGION : signature.region(), _ -> {});
     }

@@ -1,14 +1,14 @@
 package quire.sqs;
 
+import java.net.InetAddress;
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import quire.kafka.quota.ConnectionAllowance;
+import quire.kafka.quota.RecentRefusals;
+import quire.model.metadata.Login;
 import quire.security.Audit;
 import quire.security.AuditShare;
-import quire.kafka.quota.ConnectionAllowance;
-import java.util.EnumSet;
-import java.net.InetAddress;
-import quire.model.metadata.Login;
-import org.jspecify.annotations.Nullable;
-import quire.kafka.quota.RecentRefusals;
-import java.util.Set;
 
 /** Tells the audit log of changes to queues and of refused keys and rights, and tells tenants why they were refused. Any thread may call it. */
 final class CallAudit {
@@ -18,7 +18,8 @@ final class CallAudit {
     private CallAudit() {}
 
     static void done(SqsCall call, String action) {
-        if (call.caller.login() instanceof Login login && call.tenancy.allowance().auditShare() instanceof AuditShare share) {
+        if (call.caller.login() instanceof Login login
+                && call.tenancy.allowance().auditShare() instanceof AuditShare share) {
             share.record(login.name(), call.socket.client().getHostAddress(), action + " " + call.subject(), "done");
         }
     }
@@ -30,10 +31,13 @@ final class CallAudit {
         } else if (call != null && call.caller.login() instanceof Login login) {
             ConnectionAllowance allowance = call.tenancy.allowance();
             String request = action.isEmpty() ? "SQS" : action;
-            allowance.refusals().add(
-                    call.tenant,
-                    call.caller.tenantId(),
-                    new RecentRefusals.Cause(login.name(), request, call.subject(), refusal.error.jsonName, refusal.reason));
+            allowance
+                    .refusals()
+                    .add(
+                            call.tenant,
+                            call.caller.tenantId(),
+                            new RecentRefusals.Cause(
+                                    login.name(), request, call.subject(), refusal.error.jsonName, refusal.reason));
             if (ABOUT_ACCESS.contains(refusal.error) && allowance.auditShare() instanceof AuditShare share) {
                 share.refusal(login.name(), from.getHostAddress(), request + " " + call.subject(), refusal.reason);
             }

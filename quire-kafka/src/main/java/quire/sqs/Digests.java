@@ -1,9 +1,9 @@
 package quire.sqs;
 
 import java.nio.ByteBuffer;
-import java.util.HexFormat;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 
 /** Hashes in lower-case hex. Any thread may call it. */
 final class Digests {

@@ -1,23 +1,24 @@
 package quire.sqs;
 
 import java.util.ArrayList;
-import java.util.function.Function;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The entries of a batch, each of which succeeds or fails by itself. A request for one message is a batch with one entry, and no id. */
 final class Entries<T> {
     private static final int MOST = 10;
     private static final Pattern ID = Pattern.compile("[\\w-]{1,80}");
 
-    private record Entry<T>(String id, @Nullable T value, @Nullable SqsException refusal) {}
+    private record Entry<T>(
+            String id, @Nullable T value, @Nullable SqsException refusal) {}
 
     private final List<Entry<T>> all;
     private final boolean isBatch;
@@ -37,13 +38,15 @@ final class Entries<T> {
             throw SqsError.EMPTY_BATCH_REQUEST.because("A batch needs at least one entry.");
         }
         if (parts.size() > MOST) {
-            throw SqsError.TOO_MANY_ENTRIES.because("A batch may have %d entries, not %d.".formatted(MOST, parts.size()));
+            throw SqsError.TOO_MANY_ENTRIES.because(
+                    "A batch may have %d entries, not %d.".formatted(MOST, parts.size()));
         }
         Set<String> ids = new HashSet<>();
         List<Entry<T>> entries = new ArrayList<>();
         for (Parameters part : parts) {
             if (!(part.optionalText("Id") instanceof String id && ID.matcher(id).matches())) {
-                throw SqsError.INVALID_BATCH_ENTRY_ID.because("Each entry needs an Id of 1 to 80 letters, digits, _ and -.");
+                throw SqsError.INVALID_BATCH_ENTRY_ID.because(
+                        "Each entry needs an Id of 1 to 80 letters, digits, _ and -.");
             }
             if (!ids.add(id)) {
                 throw SqsError.BATCH_ENTRY_IDS_NOT_DISTINCT.because("Two entries have the Id " + id + ".");
@@ -70,7 +73,10 @@ final class Entries<T> {
         List<Entry<U>> mapped = new ArrayList<>(all.size());
         for (Entry<T> entry : all) {
             T value = entry.value;
-            mapped.add(value == null ? new Entry<>(entry.id, null, entry.refusal) : judge(entry.id, () -> next.apply(value)));
+            mapped.add(
+                    value == null
+                            ? new Entry<>(entry.id, null, entry.refusal)
+                            : judge(entry.id, () -> next.apply(value)));
         }
         return new Entries<>(mapped, isBatch);
     }
@@ -95,7 +101,8 @@ final class Entries<T> {
                 if (!isBatch) {
                     throw refusal;
                 }
-                failed.add(Map.of("Id", entry.id, "SenderFault", true, "Code", refusal.error.xmlName, "Message", refusal.reason));
+                failed.add(Map.of(
+                        "Id", entry.id, "SenderFault", true, "Code", refusal.error.xmlName, "Message", refusal.reason));
             } else {
                 Map<String, Object> result = new LinkedHashMap<>(resultOf.apply(Objects.requireNonNull(entry.value)));
                 if (!isBatch) {

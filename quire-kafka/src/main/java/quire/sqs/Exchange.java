@@ -1,21 +1,20 @@
 package quire.sqs;
 
-import io.netty.handler.codec.http.HttpUtil;
-
-import org.apache.kafka.common.protocol.ApiKeys;
-import java.util.Arrays;
-import quire.kafka.quota.ConnectionAllowance;
-import java.util.function.Consumer;
 import io.netty.handler.codec.http.HttpContent;
-import java.util.function.IntSupplier;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 import quire.kafka.net.Loop;
 import quire.kafka.net.share.LoopTime;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import quire.kafka.net.share.RequestMemory;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
+import quire.kafka.quota.ConnectionAllowance;
 
 /** One request, from its head to its reply. For the connection's loop. */
 final class Exchange {
@@ -77,7 +76,9 @@ final class Exchange {
             if (connection.authenticator.identify(head) instanceof Authenticator.Identity identity) {
                 admit(identity);
             } else {
-                var _ = server.locator.syncPatiently().thenAcceptAsync(synced -> attempt(() -> identifyAgain(synced)), loop);
+                var _ = server.locator
+                        .syncPatiently()
+                        .thenAcceptAsync(synced -> attempt(() -> identifyAgain(synced)), loop);
             }
         });
         if (state == State.ADMITTING) {
@@ -107,7 +108,10 @@ final class Exchange {
 
     private void afterDebt(IntSupplier debtMillis, Runnable next) {
         int millis = debtMillis.getAsInt();
-        long leftMillis = millis == 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(beganNanos + QUOTA_PATIENCE_NANOS - loop.clock().nanos());
+        long leftMillis = millis == 0
+                ? 0
+                : TimeUnit.NANOSECONDS.toMillis(
+                        beganNanos + QUOTA_PATIENCE_NANOS - loop.clock().nanos());
         if (millis == 0) {
             next.run();
         } else if (leftMillis <= 0) {
@@ -208,9 +212,8 @@ final class Exchange {
             allowance.chargeRequest(sends ? ApiKeys.PRODUCE : ApiKeys.FETCH, receivedBytes, 0);
             var _ = prepared.step.start().handle((result, failure) -> {
                 SqsException refusal = failure == null ? null : SqsException.from(failure);
-                HttpReply reply = refusal == null
-                        ? HttpReply.of(head.form(), action, result, newRequestId())
-                        : replyTo(refusal);
+                HttpReply reply =
+                        refusal == null ? HttpReply.of(head.form(), action, result, newRequestId()) : replyTo(refusal);
                 if (refusal == null && prepared.kind == Action.Kind.ADMINISTERS) {
                     CallAudit.done(served, action);
                 }
@@ -287,6 +290,10 @@ final class Exchange {
 
     boolean isStalled(int seconds) {
         boolean isInTheWay = state == State.READING && memory != null && memory.keepsOthersWaiting();
-        return state != State.SERVING && seconds > (isInTheWay ? CROWDED_STALL_SECONDS : server.limits.stallTimeout().toSeconds());
+        return state != State.SERVING
+                && seconds
+                        > (isInTheWay
+                                ? CROWDED_STALL_SECONDS
+                                : server.limits.stallTimeout().toSeconds());
     }
 }

@@ -1,19 +1,19 @@
 package quire.sqs;
 
-import java.util.ArrayList;
-import java.io.ByteArrayOutputStream;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.io.UncheckedIOException;
-
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** The encoding of today's SDKs: a header names the action, and the body is a JSON object. */
 record JsonForm() implements WireForm {
     private static final String TARGET_PREFIX = "AmazonSQS.";
@@ -37,11 +37,13 @@ record JsonForm() implements WireForm {
     @Override
     public Parsed parse(RequestHead head, byte[] body) {
         if (!head.target().startsWith(TARGET_PREFIX)) {
-            throw SqsError.INVALID_ACTION.because("This port serves only SQS's actions, not " + SqsException.quote(head.target()) + ".");
+            throw SqsError.INVALID_ACTION.because(
+                    "This port serves only SQS's actions, not " + SqsException.quote(head.target()) + ".");
         }
         Parameters parameters = body.length == 0 ? new Parameters(new HashMap<>()) : readObject(body);
         if (parameters == null) {
-            throw SqsError.SERIALIZATION.because("The body isn't a JSON object in UTF-8, repeats a name, or has too many values.");
+            throw SqsError.SERIALIZATION.because(
+                    "The body isn't a JSON object in UTF-8, repeats a name, or has too many values.");
         }
         return new Parsed(head.target().substring(TARGET_PREFIX.length()), parameters);
     }
@@ -50,7 +52,9 @@ record JsonForm() implements WireForm {
     static @Nullable Parameters readObject(byte[] json) {
         try (JsonParser parser = JSON.createParser(json)) {
             parser.nextToken();
-            return read(parser) instanceof Map<?, ?> object && parser.nextToken() == null ? new Parameters(object) : null;
+            return read(parser) instanceof Map<?, ?> object && parser.nextToken() == null
+                    ? new Parameters(object)
+                    : null;
         } catch (IOException _) {
             return null;
         }
@@ -93,7 +97,10 @@ record JsonForm() implements WireForm {
 
     @Override
     public byte[] write(SqsException refusal, String requestId) {
-        return write("", Map.of("__type", "com.amazonaws.sqs#" + refusal.error.jsonName, "message", refusal.reason), requestId);
+        return write(
+                "",
+                Map.of("__type", "com.amazonaws.sqs#" + refusal.error.jsonName, "message", refusal.reason),
+                requestId);
     }
 
     private static void writeValue(Object value, JsonGenerator out) throws IOException {

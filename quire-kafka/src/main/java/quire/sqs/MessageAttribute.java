@@ -1,17 +1,18 @@
 package quire.sqs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.util.Base64;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
-import quire.model.codec.ByteWriter;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import quire.model.codec.ByteWriter;
 
 /**
  * @param type String, Number or Binary, perhaps with a dot and a label
@@ -43,14 +44,16 @@ record MessageAttribute(String name, String type, ByteBuffer value) {
             throw refusal(name, MessageText.RULE);
         }
         try {
-            return ByteBuffer.wrap(type.startsWith("Binary") ? Base64.getDecoder().decode(text) : text.getBytes(UTF_8));
+            return ByteBuffer.wrap(
+                    type.startsWith("Binary") ? Base64.getDecoder().decode(text) : text.getBytes(UTF_8));
         } catch (IllegalArgumentException _) {
             throw refusal(name, "has a BinaryValue that isn't Base64.");
         }
     }
 
     private static SqsException refusal(String name, String objection) {
-        return SqsError.INVALID_PARAMETER_VALUE.because("The message attribute " + SqsException.quote(name) + " " + objection);
+        return SqsError.INVALID_PARAMETER_VALUE.because(
+                "The message attribute " + SqsException.quote(name) + " " + objection);
     }
 
     /** Null if it is legal. */
@@ -76,7 +79,8 @@ record MessageAttribute(String name, String type, ByteBuffer value) {
 
     private static boolean isNumber(String text) {
         try {
-            return text.length() <= MAX_NUMBER_CHARS && new BigDecimal(text).stripTrailingZeros().precision() <= MAX_DIGITS;
+            return text.length() <= MAX_NUMBER_CHARS
+                    && new BigDecimal(text).stripTrailingZeros().precision() <= MAX_DIGITS;
         } catch (NumberFormatException | ArithmeticException _) {
             return false;
         }
@@ -92,7 +96,10 @@ record MessageAttribute(String name, String type, ByteBuffer value) {
     }
 
     String text() {
-        return (isBinary() ? US_ASCII.decode(Base64.getEncoder().encode(value.duplicate())) : UTF_8.decode(value.duplicate())).toString();
+        return (isBinary()
+                        ? US_ASCII.decode(Base64.getEncoder().encode(value.duplicate()))
+                        : UTF_8.decode(value.duplicate()))
+                .toString();
     }
 
     Map<String, Object> toResult() {
@@ -105,8 +112,12 @@ record MessageAttribute(String name, String type, ByteBuffer value) {
      */
     static String md5Of(Collection<MessageAttribute> attributes) {
         var out = new ByteWriter();
-        attributes.stream().sorted(Comparator.comparing(MessageAttribute::name)).forEach(each ->
-                out.string(each.name).string(each.type).int8(each.isBinary() ? 2 : 1).buffer(each.value));
+        attributes.stream()
+                .sorted(Comparator.comparing(MessageAttribute::name))
+                .forEach(each -> out.string(each.name)
+                        .string(each.type)
+                        .int8(each.isBinary() ? 2 : 1)
+                        .buffer(each.value));
         return Digests.md5(out.view());
     }
 }

@@ -1,26 +1,27 @@
 package quire.sqs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.nio.ByteBuffer;
-import org.apache.kafka.common.utils.internals.ByteUtils;
-import org.apache.kafka.common.compress.Compression;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import quire.feature.queues.SqsAnswer;
-import quire.model.metadata.Topic;
 import java.util.TreeMap;
 import java.util.UUID;
-import org.apache.kafka.common.utils.Utils;
-
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+import quire.feature.queues.SqsAnswer;
+import quire.model.metadata.Topic;
+
 /**
  * How a message lies in its topic, where Kafka's clients can read and write it too. The record's value is the body. A dead letter keeps
  * the headers, and so its id, its time of sending and its attributes.
@@ -51,7 +52,13 @@ final class MessageLayout {
     private static final int MAX_ID_BYTES = 100;
 
     /** @param bodyBytes the body in UTF-8 */
-    record Content(String id, String body, ByteBuffer bodyBytes, long sentMillis, @Nullable String trace, List<MessageAttribute> attributes) {}
+    record Content(
+            String id,
+            String body,
+            ByteBuffer bodyBytes,
+            long sentMillis,
+            @Nullable String trace,
+            List<MessageAttribute> attributes) {}
 
     private MessageLayout() {}
 
@@ -66,13 +73,19 @@ final class MessageLayout {
             headers.add(new RecordHeader(TRACE, message.trace.getBytes(UTF_8)));
         }
         for (MessageAttribute attribute : message.attributes) {
-            headers.add(new RecordHeader(ATTRIBUTE + attribute.name() + ":" + attribute.type(), Utils.toArray(attribute.value())));
+            headers.add(new RecordHeader(
+                    ATTRIBUTE + attribute.name() + ":" + attribute.type(), Utils.toArray(attribute.value())));
         }
-        return new SimpleRecord(message.sentMillis + 1000L * delaySeconds, null, message.bodyBytes.duplicate(), headers.toArray(Header[]::new));
+        return new SimpleRecord(
+                message.sentMillis + 1000L * delaySeconds,
+                null,
+                message.bodyBytes.duplicate(),
+                headers.toArray(Header[]::new));
     }
 
     static byte[] batchOf(List<SimpleRecord> records) {
-        return Utils.toArray(MemoryRecords.withRecords(Compression.NONE, records.toArray(SimpleRecord[]::new)).buffer());
+        return Utils.toArray(MemoryRecords.withRecords(Compression.NONE, records.toArray(SimpleRecord[]::new))
+                .buffer());
     }
 
     /** @param content a stored record's key, value and headers; empty if those exceed {@link #MAX_BYTES} */
@@ -94,8 +107,10 @@ final class MessageLayout {
         Map<String, MessageAttribute> attributes = new TreeMap<>();
         ByteBuffer fields = ByteBuffer.wrap(delivery.content());
         if (!fields.hasRemaining()) {
-            String note = "The message at offset %d of this queue's topic is too large for SQS.".formatted(delivery.offset());
-            return new Content(id, note, ByteBuffer.wrap(note.getBytes(US_ASCII)), sentMillis, null, List.of(encoding("omitted")));
+            String note =
+                    "The message at offset %d of this queue's topic is too large for SQS.".formatted(delivery.offset());
+            return new Content(
+                    id, note, ByteBuffer.wrap(note.getBytes(US_ASCII)), sentMillis, null, List.of(encoding("omitted")));
         }
         nextField(fields);
         ByteBuffer value = nextField(fields);
@@ -108,7 +123,8 @@ final class MessageLayout {
                 sentMillis = millisIn(bytes, sentMillis);
             } else if (name.equals(TRACE)) {
                 trace = MessageText.decodeIfLegal(bytes);
-            } else if (attributeOf(name, bytes) instanceof MessageAttribute attribute && attributes.size() < MessageAttribute.MOST_PER_MESSAGE) {
+            } else if (attributeOf(name, bytes) instanceof MessageAttribute attribute
+                    && attributes.size() < MessageAttribute.MOST_PER_MESSAGE) {
                 attributes.put(attribute.name(), attribute);
             }
         }
@@ -138,7 +154,8 @@ final class MessageLayout {
         if (!header.startsWith(ATTRIBUTE) || colon < 0) {
             return null;
         }
-        var attribute = new MessageAttribute(header.substring(ATTRIBUTE.length(), colon), header.substring(colon + 1), value);
+        var attribute =
+                new MessageAttribute(header.substring(ATTRIBUTE.length(), colon), header.substring(colon + 1), value);
         return attribute.objection() == null ? attribute : null;
     }
 

@@ -1,12 +1,12 @@
 package quire.sqs;
 
-import java.util.function.Function;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request's parameters, or a part of them, under their names in JSON. Each value is a string, a list or a map. Reading one takes it
@@ -51,7 +51,8 @@ final class Parameters {
         } catch (NumberFormatException _) {
             // The same refusal says what is wanted.
         }
-        throw error.because("%s must be a whole number from %d to %d, not %s.".formatted(name, least, most, SqsException.quote(text)));
+        throw error.because("%s must be a whole number from %d to %d, not %s."
+                .formatted(name, least, most, SqsException.quote(text)));
     }
 
     List<String> texts(String name) {
@@ -59,7 +60,9 @@ final class Parameters {
     }
 
     List<Parameters> parts(String name) {
-        return list(name).stream().map(item -> new Parameters(as(Map.class, name, item))).toList();
+        return list(name).stream()
+                .map(item -> new Parameters(as(Map.class, name, item)))
+                .toList();
     }
 
     SortedMap<String, String> textsByName(String name) {
@@ -71,8 +74,10 @@ final class Parameters {
     }
 
     /** In a form, an empty list is its name with no value. */
- private List<?> list(String name) {
- return values.remove(name) instanceof Object value && !value.equals("") ? as(List.class, name, value) : List.of();
+    private List<?> list(String name) {
+        return values.remove(name) instanceof Object value && !value.equals("")
+                ? as(List.class, name, value)
+                : List.of();
     }
 
     private <T> SortedMap<String, T> map(String name, Function<Object, T> read) {
@@ -96,7 +101,8 @@ final class Parameters {
 
     private static <T> T as(Class<T> type, String name, Object value) {
         if (!type.isInstance(value)) {
-            throw SqsError.INVALID_PARAMETER_VALUE.because("The parameter " + name + " holds a value of the wrong kind.");
+            throw SqsError.INVALID_PARAMETER_VALUE.because(
+                    "The parameter " + name + " holds a value of the wrong kind.");
         }
         return type.cast(value);
     }

@@ -1,17 +1,18 @@
 package quire.sqs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of older SDKs and of scripts: a form, answered in XML. It numbers the items of lists and maps, as in
@@ -64,7 +65,10 @@ record QueryForm() implements WireForm {
         if (!(values.remove("Action") instanceof String action)) {
             throw SqsError.MISSING_ACTION.because("The request has neither an Action nor an X-Amz-Target.");
         }
-        if (head.path().length() > 1 && !action.equals("CreateQueue") && !action.equals("GetQueueUrl") && !action.equals("ListQueues")) {
+        if (head.path().length() > 1
+                && !action.equals("CreateQueue")
+                && !action.equals("GetQueueUrl")
+                && !action.equals("ListQueues")) {
             values.putIfAbsent("QueueUrl", head.path());
         }
         return new Parsed(action, new Parameters(values));
@@ -72,7 +76,8 @@ record QueryForm() implements WireForm {
 
     /** The fields whose names begin alike. Shorter names come first, which puts numbers in order. */
     private static final class Branch {
-        private static final Comparator<String> ORDER = Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+        private static final Comparator<String> ORDER =
+                Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
         private final SortedMap<String, Branch> children = new TreeMap<>(ORDER);
         private @Nullable String text;
@@ -83,7 +88,8 @@ record QueryForm() implements WireForm {
                 branch = branch.children.computeIfAbsent(part, _ -> new Branch());
             }
             if (branch.text != null) {
-                throw SqsError.MALFORMED_QUERY_STRING.because("The parameter " + SqsException.quote(name) + " is repeated.");
+                throw SqsError.MALFORMED_QUERY_STRING.because(
+                        "The parameter " + SqsException.quote(name) + " is repeated.");
             }
             branch.text = value;
         }
@@ -99,7 +105,8 @@ record QueryForm() implements WireForm {
             Map<String, Object> object = new HashMap<>();
             children.forEach((name, child) -> {
                 if (LISTS.get(name) instanceof String plural) {
-                    object.put(plural, child.items().stream().map(Branch::toValue).toList());
+                    object.put(
+                            plural, child.items().stream().map(Branch::toValue).toList());
                 } else if (MAPS.get(name) instanceof String plural) {
                     object.put(plural, child.toMap(name));
                 } else {
@@ -114,7 +121,9 @@ record QueryForm() implements WireForm {
             if (children.isEmpty() && "".equals(text)) {
                 return List.of();
             }
-            return children.isEmpty() || children.containsKey("Name") || children.containsKey("Id") ? List.of(this) : children.values();
+            return children.isEmpty() || children.containsKey("Name") || children.containsKey("Id")
+                    ? List.of(this)
+                    : children.values();
         }
 
         private Map<String, Object> toMap(String itemName) {
@@ -124,7 +133,8 @@ record QueryForm() implements WireForm {
                         || !(item.children.get("Name") instanceof Branch name && name.text instanceof String key)
                         || !(item.children.get("Value") instanceof Branch value)
                         || map.put(key, value.toValue()) != null) {
-                    throw SqsError.MALFORMED_QUERY_STRING.because("Each " + itemName + " needs a Name of its own, and a Value.");
+                    throw SqsError.MALFORMED_QUERY_STRING.because(
+                            "Each " + itemName + " needs a Name of its own, and a Value.");
                 }
             }
             return map;
@@ -169,7 +179,8 @@ record QueryForm() implements WireForm {
         if (item == null) {
             writeElement(name, value, action, xml);
         } else if (value instanceof Map<?, ?> map) {
-            map.forEach((key, each) -> writeElement(item, new TreeMap<>(Map.of("Name", key, "Value", each)), action, xml));
+            map.forEach(
+                    (key, each) -> writeElement(item, new TreeMap<>(Map.of("Name", key, "Value", each)), action, xml));
         } else {
             ((List<?>) value).forEach(each -> writeElement(item, each, action, xml));
         }

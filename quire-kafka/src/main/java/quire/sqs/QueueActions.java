@@ -1,24 +1,24 @@
 package quire.sqs;
 
-import org.apache.kafka.common.acl.AclOperation;
-import quire.model.metadata.AdminCommand;
-import quire.model.metadata.AdminResult;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
-import quire.kafka.cluster.PartitionLocator;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AclOperation;
 import quire.feature.queues.SqsAnswer;
 import quire.feature.queues.SqsDesk;
 import quire.feature.queues.SqsMessage;
 import quire.feature.queues.SqsTopics;
-import java.util.stream.Stream;
-import quire.model.metadata.Topic;
+import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.TopicIds;
-import java.util.TreeMap;
 import quire.model.WatchedFuture;
+import quire.model.metadata.AdminCommand;
+import quire.model.metadata.AdminResult;
+import quire.model.metadata.Topic;
 
 /** The actions about whole queues. A queue is a topic, so each needs the right that Kafka's API asks for the same. */
 record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) {
@@ -53,11 +53,18 @@ record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) 
                     }
                     // An older node would neither serve the queue nor keep its topic from being changed.
                     if (!locator.broker().cluster().versions().allows(SqsMessage.FIRST_VERSION)) {
-                        throw SqsError.SERVICE_UNAVAILABLE.because("SQS's API works once the cluster's upgrade has been finalised.");
+                        throw SqsError.SERVICE_UNAVAILABLE.because(
+                                "SQS's API works once the cluster's upgrade has been finalised.");
                     }
                     change.requireTarget(name, call, queues);
-                    return administer(call, new AdminCommand.CreateTopic(
-                            name, 1, change.forNewTopic(locator.clock().wallMillis()), TopicIds.newSalt(), call.caller.tenantId()));
+                    return administer(
+                            call,
+                            new AdminCommand.CreateTopic(
+                                    name,
+                                    1,
+                                    change.forNewTopic(locator.clock().wallMillis()),
+                                    TopicIds.newSalt(),
+                                    call.caller.tenantId()));
                 })
                 .thenApplyAsync(results -> created(call, name, change, results.getFirst()), call.loop());
     }
@@ -80,10 +87,17 @@ record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) 
 
     private Action.Step delete(SqsCall call, Parameters parameters) {
         String name = QueueNames.topicIn(parameters, call);
-        return () -> withoutResult(queues.afterSync(call, () -> locator.broker().deleteTopics(
-                List.of(new AdminCommand.DeleteTopic(queues.require(call, name, AclOperation.DELETE).number())),
-                CONTROLLER_TIMEOUT_MILLIS,
-                call.cancellation)), call);
+        return () -> withoutResult(
+                queues.afterSync(
+                        call,
+                        () -> locator.broker()
+                                .deleteTopics(
+                                        List.of(new AdminCommand.DeleteTopic(
+                                                queues.require(call, name, AclOperation.DELETE)
+                                                        .number())),
+                                        CONTROLLER_TIMEOUT_MILLIS,
+                                        call.cancellation)),
+                call);
     }
 
     private Action.Step setAttributes(SqsCall call, Parameters parameters) {
@@ -93,22 +107,28 @@ record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) 
             throw SqsError.MISSING_PARAMETER.because("The request must contain the parameter Attributes.");
         }
         QueueChange change = QueueChange.of(attributes, call);
-        return () -> withoutResult(queues.afterSync(call, () -> {
-            Topic topic = queues.require(call, name, AclOperation.ALTER_CONFIGS);
-            change.requireTarget(name, call, queues);
-            return administer(call, change.forExisting(topic, locator.clock().wallMillis()));
-        }), call);
+        return () -> withoutResult(
+                queues.afterSync(call, () -> {
+                    Topic topic = queues.require(call, name, AclOperation.ALTER_CONFIGS);
+                    change.requireTarget(name, call, queues);
+                    return administer(
+                            call, change.forExisting(topic, locator.clock().wallMillis()));
+                }),
+                call);
     }
 
     private CompletableFuture<List<AdminResult>> administer(SqsCall call, AdminCommand command) {
         return locator.broker().administer(List.of(command), CONTROLLER_TIMEOUT_MILLIS, call.cancellation);
     }
 
-    private static CompletableFuture<Map<String, Object>> withoutResult(CompletableFuture<List<AdminResult>> results, SqsCall call) {
-        return results.thenApplyAsync(each -> {
-            requireOk(each.getFirst());
-            return Map.of();
-        }, call.loop());
+    private static CompletableFuture<Map<String, Object>> withoutResult(
+            CompletableFuture<List<AdminResult>> results, SqsCall call) {
+        return results.thenApplyAsync(
+                each -> {
+                    requireOk(each.getFirst());
+                    return Map.of();
+                },
+                call.loop());
     }
 
     private static void requireOk(AdminResult result) {
@@ -124,15 +144,23 @@ record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) 
 
     private Action.Step purge(SqsCall call, Parameters parameters) {
         String name = QueueNames.topicIn(parameters, call);
-        return () -> queues.with(call, name, AclOperation.DELETE, topic -> desk.purge(topic, QueueAccess.clientOf(call, topic, AclOperation.DELETE, true))
-                .thenApplyAsync(QueueAccess::requireOk, call.loop())
-                .thenApply(_ -> Map.of()));
+        return () -> queues.with(
+                call,
+                name,
+                AclOperation.DELETE,
+                topic -> desk.purge(topic, QueueAccess.clientOf(call, topic, AclOperation.DELETE, true))
+                        .thenApplyAsync(QueueAccess::requireOk, call.loop())
+                        .thenApply(_ -> Map.of()));
     }
 
     private Action.Step getUrl(SqsCall call, Parameters parameters) {
         String owner = Objects.requireNonNullElse(parameters.optionalText("QueueOwnerAWSAccountId"), call.tenant);
         String name = QueueNames.topicOf(parameters.text("QueueName"), owner.equals(call.tenant), call);
-        return () -> queues.withLatest(call, name, AclOperation.DESCRIBE, _ -> WatchedFuture.completedFuture(Map.of("QueueUrl", call.urlOf(name))));
+        return () -> queues.withLatest(
+                call,
+                name,
+                AclOperation.DESCRIBE,
+                _ -> WatchedFuture.completedFuture(Map.of("QueueUrl", call.urlOf(name))));
     }
 
     private Action.Step getAttributes(SqsCall call, Parameters parameters) {
@@ -140,9 +168,13 @@ record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) 
         List<String> wanted = parameters.texts("AttributeNames");
         return () -> queues.withLatest(call, name, AclOperation.DESCRIBE, topic -> {
             Map<String, String> attributes = attributesOf(topic, call);
-            CompletableFuture<?> counted = Stream.of(ALL, VISIBLE, HIDDEN, DELAYED).anyMatch(wanted::contains)
+            CompletableFuture<?> counted = Stream.of(ALL, VISIBLE, HIDDEN, DELAYED)
+                            .anyMatch(wanted::contains)
                     ? desk.count(topic, QueueAccess.clientOf(call, topic, AclOperation.DESCRIBE, false))
-                            .thenAcceptAsync(answer -> addCounts(QueueAccess.requireOk(answer).counts(), attributes), call.loop())
+                            .thenAcceptAsync(
+                                    answer -> addCounts(
+                                            QueueAccess.requireOk(answer).counts(), attributes),
+                                    call.loop())
                     : WatchedFuture.completedFuture(null);
             return counted.thenApply(_ -> select(attributes, wanted));
         });
@@ -164,8 +196,10 @@ record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) 
         attributes.put("QueueArn", call.arnOf(topic.name()));
         attributes.put("SqsManagedSseEnabled", "false");
         if (settings.get(SqsTopics.DEAD_LETTER_TOPIC) instanceof String target) {
-            attributes.put(QueueChange.REDRIVE_POLICY, "{\"deadLetterTargetArn\":\"%s\",\"maxReceiveCount\":%s}"
-                    .formatted(call.arnOf(target), settings.get(SqsTopics.MAX_RECEIVES)));
+            attributes.put(
+                    QueueChange.REDRIVE_POLICY,
+                    "{\"deadLetterTargetArn\":\"%s\",\"maxReceiveCount\":%s}"
+                            .formatted(call.arnOf(target), settings.get(SqsTopics.MAX_RECEIVES)));
         }
         return attributes;
     }
@@ -178,8 +212,12 @@ record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) 
 
     private static Map<String, Object> select(Map<String, String> attributes, List<String> wanted) {
         for (String name : wanted) {
-            if (!attributes.containsKey(name) && !name.equals(ALL) && !name.equals(QueueChange.REDRIVE_POLICY) && !QueueChange.UNSUPPORTED.contains(name)) {
-                throw SqsError.INVALID_ATTRIBUTE_NAME.because("A queue has no attribute " + SqsException.quote(name) + ".");
+            if (!attributes.containsKey(name)
+                    && !name.equals(ALL)
+                    && !name.equals(QueueChange.REDRIVE_POLICY)
+                    && !QueueChange.UNSUPPORTED.contains(name)) {
+                throw SqsError.INVALID_ATTRIBUTE_NAME.because(
+                        "A queue has no attribute " + SqsException.quote(name) + ".");
             }
         }
         if (!wanted.contains(ALL)) {
@@ -191,7 +229,8 @@ record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) 
     private Action.Step list(SqsCall call, Parameters parameters) {
         String prefix = call.tenant + "." + Objects.requireNonNullElse(parameters.optionalText("QueueNamePrefix"), "");
         Listing listing = new Listing(parameters);
-        return () -> queues.afterSync(call, () -> page(call, listing, topic -> topic.name().startsWith(prefix), "QueueUrls"));
+        return () -> queues.afterSync(
+                call, () -> page(call, listing, topic -> topic.name().startsWith(prefix), "QueueUrls"));
     }
 
     /** Amazon's model has this list's name in lower case, and has it even if it is empty. */
@@ -200,7 +239,11 @@ record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) 
         Listing listing = new Listing(parameters);
         return () -> queues.afterSync(call, () -> {
             Topic target = queues.require(call, name, AclOperation.DESCRIBE);
-            return page(call, listing, topic -> target.name().equals(topic.settings().get(SqsTopics.DEAD_LETTER_TOPIC)), "queueUrls")
+            return page(
+                            call,
+                            listing,
+                            topic -> target.name().equals(topic.settings().get(SqsTopics.DEAD_LETTER_TOPIC)),
+                            "queueUrls")
                     .thenApply(page -> page.isEmpty() ? Map.of("queueUrls", List.of()) : page);
         });
     }
@@ -208,29 +251,38 @@ record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) 
     /** @param after the name of the last queue on the page before */
     private record Listing(OptionalInt most, String after) {
         Listing(Parameters parameters) {
-            this(parameters.optionalNumber("MaxResults", 1, MOST_LISTED), Objects.requireNonNullElse(parameters.optionalText("NextToken"), ""));
+            this(
+                    parameters.optionalNumber("MaxResults", 1, MOST_LISTED),
+                    Objects.requireNonNullElse(parameters.optionalText("NextToken"), ""));
         }
     }
 
-    private CompletableFuture<Map<String, Object>> page(SqsCall call, Listing listing, Predicate<Topic> isWanted, String field) {
+    private CompletableFuture<Map<String, Object>> page(
+            SqsCall call, Listing listing, Predicate<Topic> isWanted, String field) {
         List<Topic> topics = locator.catalog().topicsOf(call.tenant);
         call.tenancy.allowance().chargeItems(topics.size());
         int most = listing.most.orElse(MOST_LISTED);
-        return WatchedFuture.supplyAsync(() -> {
-            List<String> names = topics.stream()
-                    .filter(topic -> SqsTopics.isQueue(topic) && isWanted.test(topic) && call.may(AclOperation.DESCRIBE, topic.name()))
-                    .map(Topic::name)
-                    .filter(name -> QueueNames.ofTopic(name).compareTo(listing.after) > 0)
-                    .sorted()
-                    .toList();
-            Map<String, Object> page = new TreeMap<>();
-            if (!names.isEmpty()) {
-                page.put(field, names.stream().limit(most).map(call::urlOf).toList());
-            }
-            if (listing.most.isPresent() && names.size() > most) {
-                page.put("NextToken", QueueNames.ofTopic(names.get(most - 1)));
-            }
-            return page;
-        }, call.tenancy.share().background());
+        return WatchedFuture.supplyAsync(
+                () -> {
+                    List<String> names = topics.stream()
+                            .filter(topic -> SqsTopics.isQueue(topic)
+                                    && isWanted.test(topic)
+                                    && call.may(AclOperation.DESCRIBE, topic.name()))
+                            .map(Topic::name)
+                            .filter(name -> QueueNames.ofTopic(name).compareTo(listing.after) > 0)
+                            .sorted()
+                            .toList();
+                    Map<String, Object> page = new TreeMap<>();
+                    if (!names.isEmpty()) {
+                        page.put(
+                                field,
+                                names.stream().limit(most).map(call::urlOf).toList());
+                    }
+                    if (listing.most.isPresent() && names.size() > most) {
+                        page.put("NextToken", QueueNames.ofTopic(names.get(most - 1)));
+                    }
+                    return page;
+                },
+                call.tenancy.share().background());
     }
 }

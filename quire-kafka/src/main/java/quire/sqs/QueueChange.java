@@ -1,14 +1,15 @@
 package quire.sqs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.apache.kafka.common.acl.AclOperation;
-import quire.model.metadata.AdminCommand;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.common.acl.AclOperation;
 import quire.feature.queues.SqsTopics;
+import quire.model.metadata.AdminCommand;
 import quire.model.metadata.Topic;
 
 /** The attributes of one CreateQueue or SetQueueAttributes, as changes to a topic's settings. */
@@ -19,8 +20,15 @@ record QueueChange(Map<String, String> set, List<String> unset) {
 
     /** Amazon's attributes that Quire can't honour, unless they are empty or false. */
     static final Set<String> UNSUPPORTED = Set.of(
-            "Policy", "RedriveAllowPolicy", "KmsMasterKeyId", "KmsDataKeyReusePeriodSeconds", "SqsManagedSseEnabled",
-            "FifoQueue", "ContentBasedDeduplication", "DeduplicationScope", "FifoThroughputLimit");
+            "Policy",
+            "RedriveAllowPolicy",
+            "KmsMasterKeyId",
+            "KmsDataKeyReusePeriodSeconds",
+            "SqsManagedSseEnabled",
+            "FifoQueue",
+            "ContentBasedDeduplication",
+            "DeduplicationScope",
+            "FifoThroughputLimit");
 
     private static final int MOST_RECEIVES = 1000;
     private static final int USUAL_RECEIVES = 10;
@@ -34,7 +42,8 @@ record QueueChange(Map<String, String> set, List<String> unset) {
     private void add(String name, String value, SqsCall call) {
         for (QueueAttribute attribute : QueueAttribute.values()) {
             if (attribute.sqsName.equals(name)) {
-                int number = Parameters.parse(name, value, attribute.least, attribute.most, SqsError.INVALID_ATTRIBUTE_VALUE);
+                int number = Parameters.parse(
+                        name, value, attribute.least, attribute.most, SqsError.INVALID_ATTRIBUTE_VALUE);
                 set.put(attribute.setting, attribute.toSetting(number));
                 return;
             }
@@ -42,9 +51,11 @@ record QueueChange(Map<String, String> set, List<String> unset) {
         if (name.equals(REDRIVE_POLICY)) {
             addRedrivePolicy(value, call);
         } else if (!UNSUPPORTED.contains(name)) {
-            throw SqsError.INVALID_ATTRIBUTE_NAME.because("A queue can't be given the attribute " + SqsException.quote(name) + ".");
+            throw SqsError.INVALID_ATTRIBUTE_NAME.because(
+                    "A queue can't be given the attribute " + SqsException.quote(name) + ".");
         } else if (!value.isEmpty() && !value.equalsIgnoreCase("false")) {
-            throw SqsError.INVALID_ATTRIBUTE_NAME.because("Quire doesn't support the attribute " + name + ". It has no FIFO queues, policies or encryption keys.");
+            throw SqsError.INVALID_ATTRIBUTE_NAME.because("Quire doesn't support the attribute " + name
+                    + ". It has no FIFO queues, policies or encryption keys.");
         }
     }
 
@@ -54,18 +65,24 @@ record QueueChange(Map<String, String> set, List<String> unset) {
             return;
         }
         if (!(JsonForm.readObject(json.getBytes(UTF_8)) instanceof Parameters policy)) {
-            throw SqsError.INVALID_PARAMETER_VALUE.because("RedrivePolicy must be a JSON object with a deadLetterTargetArn and a maxReceiveCount.");
+            throw SqsError.INVALID_PARAMETER_VALUE.because(
+                    "RedrivePolicy must be a JSON object with a deadLetterTargetArn and a maxReceiveCount.");
         }
-        if (!(policy.optionalText("deadLetterTargetArn") instanceof String arn && QueueNames.topicInArn(arn, call) instanceof String target)) {
+        if (!(policy.optionalText("deadLetterTargetArn") instanceof String arn
+                && QueueNames.topicInArn(arn, call) instanceof String target)) {
             throw noTarget();
         }
         set.put(SqsTopics.DEAD_LETTER_TOPIC, target);
-        set.put(SqsTopics.MAX_RECEIVES, Integer.toString(policy.optionalNumber("maxReceiveCount", 1, MOST_RECEIVES).orElse(USUAL_RECEIVES)));
+        set.put(
+                SqsTopics.MAX_RECEIVES,
+                Integer.toString(policy.optionalNumber("maxReceiveCount", 1, MOST_RECEIVES)
+                        .orElse(USUAL_RECEIVES)));
         policy.requireNoOthers();
     }
 
     private static SqsException noTarget() {
-        return SqsError.INVALID_PARAMETER_VALUE.because("RedrivePolicy's deadLetterTargetArn must be the ARN of another of your queues, which exists.");
+        return SqsError.INVALID_PARAMETER_VALUE.because(
+                "RedrivePolicy's deadLetterTargetArn must be the ARN of another of your queues, which exists.");
     }
 
     /** Only after a sync. Whoever names a dead-letter queue needs the right to write to it. */
@@ -91,7 +108,8 @@ record QueueChange(Map<String, String> set, List<String> unset) {
     /** SQS's clients are never told who leads, so balancing may change that whoever writes. */
     Map<String, String> forNewTopic(long nowMillis) {
         Map<String, String> settings = new HashMap<>(set);
-        settings.putIfAbsent(Topic.RETENTION_MS, QueueAttribute.RETENTION.toSetting(QueueAttribute.RETENTION.byDefault));
+        settings.putIfAbsent(
+                Topic.RETENTION_MS, QueueAttribute.RETENTION.toSetting(QueueAttribute.RETENTION.byDefault));
         settings.put(SqsTopics.TYPE, SqsTopics.STANDARD);
         settings.put(Topic.MAX_MESSAGE_BYTES, Integer.toString(MessageLayout.MAX_BYTES));
         settings.put(Topic.LEADER_MOVES, "true");

@@ -1,8 +1,8 @@
 package quire.sqs;
 
-import quire.kafka.InternalTopics;
-import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import quire.kafka.InternalTopics;
 
 /** A queue's name, and the URLs and ARNs that hold it. Their hosts and regions mean nothing when they come back. */
 final class QueueNames {
@@ -20,7 +20,8 @@ final class QueueNames {
             throw SqsError.INVALID_PARAMETER_VALUE.because("Quire has no FIFO queues, so a name can't end in .fifo.");
         }
         if (!NAME.matcher(name).matches() || InternalTopics.contains(name)) {
-            throw SqsError.INVALID_PARAMETER_VALUE.because("A queue's name is 1 to 80 letters, digits, _ and -, and none of Kafka's internal topics'.");
+            throw SqsError.INVALID_PARAMETER_VALUE.because(
+                    "A queue's name is 1 to 80 letters, digits, _ and -, and none of Kafka's internal topics'.");
         }
         return name;
     }
@@ -43,7 +44,11 @@ final class QueueNames {
     /** Null unless it is the ARN of a queue that the caller's tenant could have. */
     static @Nullable String topicInArn(String arn, SqsCall call) {
         String[] parts = arn.split(":", ARN_PARTS);
-        return parts.length == ARN_PARTS && parts[0].equals("arn") && parts[2].equals("sqs") && parts[4].equals(call.tenant) && NAME.matcher(parts[5]).matches()
+        return parts.length == ARN_PARTS
+                        && parts[0].equals("arn")
+                        && parts[2].equals("sqs")
+                        && parts[4].equals(call.tenant)
+                        && NAME.matcher(parts[5]).matches()
                 ? call.topicName(parts[5])
                 : null;
     }

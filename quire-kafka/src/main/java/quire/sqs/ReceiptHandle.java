@@ -1,10 +1,10 @@
 package quire.sqs;
 
-import java.util.Base64;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
+import java.util.Base64;
 import java.util.UUID;
+import java.util.zip.CRC32C;
 
 /**
  * Names one delivery of one message, for any node and any later leader. No offset is ever used again, even after a purge. It is no
@@ -33,7 +33,8 @@ record ReceiptHandle(UUID topicId, long offset, int delivery) {
                 .putInt(delivery);
         var checksum = new CRC32C();
         checksum.update(bytes.array(), 0, bytes.position());
-        return Base64.getUrlEncoder().encodeToString(bytes.putInt((int) checksum.getValue()).array());
+        return Base64.getUrlEncoder()
+                .encodeToString(bytes.putInt((int) checksum.getValue()).array());
     }
 
     /** @throws SqsException if no node could have made it */

@@ -1,22 +1,22 @@
 package quire.sqs;
 
-import org.apache.kafka.common.acl.AclOperation;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.PrimitiveIterator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AclOperation;
 import quire.feature.queues.Settlement;
 import quire.feature.queues.SqsAnswer;
 import quire.feature.queues.SqsDesk;
 import quire.feature.queues.SqsResult;
-import java.util.stream.Stream;
-import quire.model.metadata.Topic;
 import quire.model.WatchedFuture;
+import quire.model.metadata.Topic;
 
 /** ReceiveMessage, and the actions that take its receipt handles. They all need the right to read. */
 record ReceiveActions(QueueAccess queues, SqsDesk desk) {
@@ -32,11 +32,12 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
         }
 
         boolean has(MessageAttribute attribute) {
-            return own.stream().anyMatch(name -> name.equals("All")
-                    || name.equals(".*")
-                    || name.equals("*")
-                    || name.equals(attribute.name())
-                    || (name.endsWith(".*") && attribute.name().regionMatches(0, name, 0, name.length() - 2)));
+            return own.stream()
+                    .anyMatch(name -> name.equals("All")
+                            || name.equals(".*")
+                            || name.equals("*")
+                            || name.equals(attribute.name())
+                            || (name.endsWith(".*") && attribute.name().regionMatches(0, name, 0, name.length() - 2)));
         }
     }
 
@@ -51,11 +52,16 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
 
     private Action.Step receive(SqsCall call, Parameters parameters) {
         String name = QueueNames.topicIn(parameters, call);
-        int most = parameters.optionalNumber("MaxNumberOfMessages", 1, MOST_MESSAGES).orElse(1);
+        int most = parameters
+                .optionalNumber("MaxNumberOfMessages", 1, MOST_MESSAGES)
+                .orElse(1);
         OptionalInt hideSeconds = QueueAttribute.VISIBILITY.in(parameters, "VisibilityTimeout");
         OptionalInt waitSeconds = QueueAttribute.WAIT.in(parameters, "WaitTimeSeconds");
         var selection = new Selection(
-                Stream.concat(parameters.texts("AttributeNames").stream(), parameters.texts("MessageSystemAttributeNames").stream()).toList(),
+                Stream.concat(
+                                parameters.texts("AttributeNames").stream(),
+                                parameters.texts("MessageSystemAttributeNames").stream())
+                        .toList(),
                 parameters.texts("MessageAttributeNames"));
         // It means nothing to a standard queue.
         parameters.optionalText("ReceiveRequestAttemptId");
@@ -67,7 +73,9 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
                     1000 * waitSeconds.orElse(QueueAttribute.WAIT.of(topic)));
             SqsDesk.Poll poll = desk.receive(topic, wanted, readerOf(call, topic));
             call.whenHurried(poll::hurry);
-            return poll.answer().thenComposeAsync(answer -> deliver(call, topic, QueueAccess.requireOk(answer), selection), call.loop());
+            return poll.answer()
+                    .thenComposeAsync(
+                            answer -> deliver(call, topic, QueueAccess.requireOk(answer), selection), call.loop());
         });
     }
 
@@ -75,14 +83,17 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
         SqsDesk.Client client = QueueAccess.clientOf(call, topic, AclOperation.READ, false);
         return () -> {
             SqsResult admission = client.admit();
-            boolean mustWait = call.tenancy.share().replies().isExhausted() || call.tenancy.allowance().readDebtMillis(topic) > 0;
+            boolean mustWait = call.tenancy.share().replies().isExhausted()
+                    || call.tenancy.allowance().readDebtMillis(topic) > 0;
             return admission == SqsResult.OK && mustWait ? SqsResult.THROTTLED : admission;
         };
     }
 
     /** Messages whose client has just left are made visible again, since some frameworks hide theirs for half an hour. */
-    private CompletableFuture<Map<String, Object>> deliver(SqsCall call, Topic topic, SqsAnswer answer, Selection selection) {
-        if (!call.may(AclOperation.READ, topic.name()) || (!answer.deliveries().isEmpty() && call.cancellation.isGone())) {
+    private CompletableFuture<Map<String, Object>> deliver(
+            SqsCall call, Topic topic, SqsAnswer answer, Selection selection) {
+        if (!call.may(AclOperation.READ, topic.name())
+                || (!answer.deliveries().isEmpty() && call.cancellation.isGone())) {
             desk.giveBack(topic, answer.deliveries());
             throw call.may(AclOperation.READ, topic.name())
                     ? SqsError.SERVICE_UNAVAILABLE.because("The client has closed its side of the connection.")
@@ -96,7 +107,11 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
         call.tenancy.allowance().billRead(topic, bytes);
         call.holdForReply(bytes);
         return WatchedFuture.supplyAsync(
-                () -> Map.of("Messages", answer.deliveries().stream().map(each -> resultOf(each, topic, selection)).toList()),
+                () -> Map.of(
+                        "Messages",
+                        answer.deliveries().stream()
+                                .map(each -> resultOf(each, topic, selection))
+                                .toList()),
                 call.executorFor(bytes));
     }
 
@@ -121,10 +136,13 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
             message.put("Attributes", system);
         }
 
-        List<MessageAttribute> attributes = content.attributes().stream().filter(selection::has).toList();
+        List<MessageAttribute> attributes =
+                content.attributes().stream().filter(selection::has).toList();
         if (!attributes.isEmpty()) {
             message.put("MD5OfMessageAttributes", MessageAttribute.md5Of(attributes));
-            message.put("MessageAttributes", attributes.stream().collect(Collectors.toMap(MessageAttribute::name, MessageAttribute::toResult)));
+            message.put(
+                    "MessageAttributes",
+                    attributes.stream().collect(Collectors.toMap(MessageAttribute::name, MessageAttribute::toResult)));
         }
         return message;
     }
@@ -134,7 +152,8 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
     }
 
     private static Change change(Parameters entry) {
-        int seconds = entry.number("VisibilityTimeout", QueueAttribute.VISIBILITY.least, QueueAttribute.VISIBILITY.most);
+        int seconds =
+                entry.number("VisibilityTimeout", QueueAttribute.VISIBILITY.least, QueueAttribute.VISIBILITY.most);
         return new Change(ReceiptHandle.parse(entry.text("ReceiptHandle")), 1000 * seconds);
     }
 
@@ -144,8 +163,12 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
             Entries<Change> changes = Entries.of(parameters, isBatch, read);
             Function<Topic, CompletableFuture<Map<String, Object>>> work = topic -> settle(call, topic, changes);
             // A handle that doesn't fit may be of a new queue of this name, which this node has yet to hear of.
-            return () -> queues.with(call, name, AclOperation.READ, topic ->
-                    changes.values().stream().allMatch(change -> change.handle.topicId().equals(topic.id()))
+            return () -> queues.with(
+                    call,
+                    name,
+                    AclOperation.READ,
+                    topic -> changes.values().stream()
+                                    .allMatch(change -> change.handle.topicId().equals(topic.id()))
                             ? work.apply(topic)
                             : queues.afterSync(call, () -> work.apply(queues.require(call, name, AclOperation.READ))));
         });
@@ -164,14 +187,18 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
         }
         boolean isHarmfulIfLate = settlements.getFirst().hideMillis() != Settlement.DELETE;
         return desk.settle(topic, settlements, QueueAccess.clientOf(call, topic, AclOperation.READ, isHarmfulIfLate))
-                .thenApplyAsync(answer -> resultOf(entries, QueueAccess.requireOk(answer).notInFlight()), call.loop());
+                .thenApplyAsync(
+                        answer ->
+                                resultOf(entries, QueueAccess.requireOk(answer).notInFlight()),
+                        call.loop());
     }
 
     private static Map<String, Object> resultOf(Entries<Settlement> entries, List<Integer> notInFlight) {
         PrimitiveIterator.OfInt places = IntStream.range(0, Integer.MAX_VALUE).iterator();
         return entries.map(settlement -> {
                     if (notInFlight.contains(places.nextInt())) {
-                        throw SqsError.MESSAGE_NOT_INFLIGHT.because("The message has been deleted, or this receipt's visibility timeout has ended.");
+                        throw SqsError.MESSAGE_NOT_INFLIGHT.because(
+                                "The message has been deleted, or this receipt's visibility timeout has ended.");
                     }
                     return settlement;
                 })

@@ -1,9 +1,8 @@
 package quire.sqs;
 
-import io.netty.handler.codec.http.HttpUtil;
-
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 
 /** A request's line and headers. */
 record RequestHead(HttpRequest http) {
@@ -49,19 +48,23 @@ record RequestHead(HttpRequest http) {
     /** @throws SqsException unless its body can be read and answered */
     void requireServable() {
         if (http.decoderResult().isFailure()) {
-            throw SqsError.MALFORMED_QUERY_STRING.because("The request isn't HTTP/1.1, or its line or its headers are too long.");
+            throw SqsError.MALFORMED_QUERY_STRING.because(
+                    "The request isn't HTTP/1.1, or its line or its headers are too long.");
         }
         if (!method().equals("POST") && !method().equals("GET")) {
             throw SqsError.INVALID_ACTION.because("Requests must be POST or GET.");
         }
-        if (http.headers().contains(HttpHeaderNames.TRANSFER_ENCODING) || http.headers().contains(HttpHeaderNames.CONTENT_ENCODING)) {
+        if (http.headers().contains(HttpHeaderNames.TRANSFER_ENCODING)
+                || http.headers().contains(HttpHeaderNames.CONTENT_ENCODING)) {
             throw SqsError.UNSUPPORTED_OPERATION.because("A body must come with a Content-Length, and uncompressed.");
         }
         if (HttpUtil.getContentLength(http, 0L) > MAX_BODY_BYTES) {
             throw SqsError.REQUEST_ENTITY_TOO_LARGE.because("A request may have at most " + MAX_BODY_BYTES + " bytes.");
         }
         String host = header("host");
-        if (host.isEmpty() || host.length() > MAX_HOST_CHARS || !host.chars().allMatch(each -> each > ' ' && each <= '~' && each != '/')) {
+        if (host.isEmpty()
+                || host.length() > MAX_HOST_CHARS
+                || !host.chars().allMatch(each -> each > ' ' && each <= '~' && each != '/')) {
             throw SqsError.MALFORMED_QUERY_STRING.because("The request needs a Host header with a host's name.");
         }
     }

@@ -1,19 +1,20 @@
 package quire.sqs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.apache.kafka.common.acl.AclOperation;
-import java.util.ArrayList;
+
 import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
-import quire.kafka.FrontEndClock;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import quire.feature.queues.SqsDesk;
-import quire.model.metadata.Topic;
+import quire.kafka.FrontEndClock;
 import quire.model.WatchedFuture;
+import quire.model.metadata.Topic;
 
 /** SendMessage and its batch, whose messages are stored together or not at all. */
 record SendActions(QueueAccess queues, SqsDesk desk) {
@@ -22,7 +23,8 @@ record SendActions(QueueAccess queues, SqsDesk desk) {
     private static final int MAX_TRACE_BYTES = 512;
 
     /** @param sizeBytes as SQS counts it */
-    private record Outgoing(MessageLayout.Content content, OptionalInt delaySeconds, int sizeBytes, Map<String, Object> result) {}
+    private record Outgoing(
+            MessageLayout.Content content, OptionalInt delaySeconds, int sizeBytes, Map<String, Object> result) {}
 
     Map<String, Action> byName() {
         return Map.of(
@@ -32,11 +34,12 @@ record SendActions(QueueAccess queues, SqsDesk desk) {
 
     private Action.Step send(SqsCall call, Parameters parameters, boolean isBatch) {
         String name = QueueNames.topicIn(parameters, call);
-        Entries<Outgoing> entries = Entries.of(parameters, isBatch, entry -> read(entry, call.loop().clock()));
+        Entries<Outgoing> entries =
+                Entries.of(parameters, isBatch, entry -> read(entry, call.loop().clock()));
         int bytes = entries.values().stream().mapToInt(Outgoing::sizeBytes).sum();
         if (isBatch && bytes > QueueAttribute.MAX_MESSAGE_BYTES.most) {
-            throw SqsError.BATCH_REQUEST_TOO_LONG.because(
-                    "A batch's messages may have %d bytes in all, not %d.".formatted(QueueAttribute.MAX_MESSAGE_BYTES.most, bytes));
+            throw SqsError.BATCH_REQUEST_TOO_LONG.because("A batch's messages may have %d bytes in all, not %d."
+                    .formatted(QueueAttribute.MAX_MESSAGE_BYTES.most, bytes));
         }
         return () -> queues.with(call, name, AclOperation.WRITE, topic -> store(call, topic, entries));
     }
@@ -48,8 +51,12 @@ record SendActions(QueueAccess queues, SqsDesk desk) {
         }
         List<MessageAttribute> attributes = attributesIn(entry, "MessageAttributes");
         List<MessageAttribute> system = attributesIn(entry, "MessageSystemAttributes");
-        if (!system.stream().allMatch(each -> each.name().equals(TRACE) && each.type().equals("String") && each.value().remaining() <= MAX_TRACE_BYTES)) {
-            throw SqsError.INVALID_PARAMETER_VALUE.because("The only system attribute is %s, a String of up to %d bytes.".formatted(TRACE, MAX_TRACE_BYTES));
+        if (!system.stream()
+                .allMatch(each -> each.name().equals(TRACE)
+                        && each.type().equals("String")
+                        && each.value().remaining() <= MAX_TRACE_BYTES)) {
+            throw SqsError.INVALID_PARAMETER_VALUE.because(
+                    "The only system attribute is %s, a String of up to %d bytes.".formatted(TRACE, MAX_TRACE_BYTES));
         }
         var content = new MessageLayout.Content(
                 RandomIds.next(clock.random()),
@@ -67,14 +74,16 @@ record SendActions(QueueAccess queues, SqsDesk desk) {
         if (!system.isEmpty()) {
             result.put("MD5OfMessageSystemAttributes", MessageAttribute.md5Of(system));
         }
-        int bytes = content.bodyBytes().remaining() + attributes.stream().mapToInt(MessageAttribute::sizeBytes).sum();
+        int bytes = content.bodyBytes().remaining()
+                + attributes.stream().mapToInt(MessageAttribute::sizeBytes).sum();
         return new Outgoing(content, QueueAttribute.DELAY.in(entry, "DelaySeconds"), bytes, result);
     }
 
     private static List<MessageAttribute> attributesIn(Parameters entry, String parameter) {
         Map<String, Parameters> given = entry.partsByName(parameter);
         if (given.size() > MessageAttribute.MOST_PER_MESSAGE) {
-            throw SqsError.INVALID_PARAMETER_VALUE.because("A message may have %d attributes, not %d.".formatted(MessageAttribute.MOST_PER_MESSAGE, given.size()));
+            throw SqsError.INVALID_PARAMETER_VALUE.because("A message may have %d attributes, not %d."
+                    .formatted(MessageAttribute.MOST_PER_MESSAGE, given.size()));
         }
         List<MessageAttribute> attributes = new ArrayList<>(given.size());
         given.forEach((name, value) -> attributes.add(MessageAttribute.of(name, value)));
@@ -86,20 +95,27 @@ record SendActions(QueueAccess queues, SqsDesk desk) {
         Entries<Outgoing> entries = given.map(message -> {
             if (message.sizeBytes > maxBytes) {
                 throw SqsError.INVALID_PARAMETER_VALUE.because(
-                        "The message has %d bytes with its attributes, and the queue's MaximumMessageSize is %d.".formatted(message.sizeBytes, maxBytes));
+                        "The message has %d bytes with its attributes, and the queue's MaximumMessageSize is %d."
+                                .formatted(message.sizeBytes, maxBytes));
             }
             return message;
         });
         List<SimpleRecord> records = entries.values().stream()
-                .map(message -> MessageLayout.recordOf(message.content, message.delaySeconds.orElse(QueueAttribute.DELAY.of(topic))))
+                .map(message -> MessageLayout.recordOf(
+                        message.content, message.delaySeconds.orElse(QueueAttribute.DELAY.of(topic))))
                 .toList();
         if (records.isEmpty()) {
             return WatchedFuture.completedFuture(entries.toResult(Outgoing::result));
         }
-        return desk.send(topic, MessageLayout.batchOf(records), QueueAccess.clientOf(call, topic, AclOperation.WRITE, false))
-                .thenApplyAsync(answer -> {
-                    QueueAccess.requireOk(answer);
-                    return entries.toResult(Outgoing::result);
-                }, call.loop());
+        return desk.send(
+                        topic,
+                        MessageLayout.batchOf(records),
+                        QueueAccess.clientOf(call, topic, AclOperation.WRITE, false))
+                .thenApplyAsync(
+                        answer -> {
+                            QueueAccess.requireOk(answer);
+                            return entries.toResult(Outgoing::result);
+                        },
+                        call.loop());
     }
 }

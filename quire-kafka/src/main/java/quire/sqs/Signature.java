@@ -1,24 +1,24 @@
 package quire.sqs;
 
-import java.time.DateTimeException;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.stream.Collectors;
-import java.time.format.DateTimeFormatter;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
-import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.security.MessageDigest;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import quire.security.Scram;
-import java.time.ZoneOffset;
 
 /**
  * What a request's Authorization header claims, in AWS's Signature Version 4.
@@ -32,7 +32,8 @@ record Signature(String keyId, String scope, List<String> signedHeaders, String 
     private static final int MAX_SCOPE_CHARS = 100;
     private static final int MAX_SIGNED_HEADERS = 64;
     private static final long MAX_SKEW_MILLIS = Duration.ofMinutes(15).toMillis();
-    private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+    private static final DateTimeFormatter TIME =
+            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
     private static final Pattern SPACES = Pattern.compile("[ \t]+");
 
     /** @throws SqsException if the header is anything else */
@@ -52,15 +53,16 @@ record Signature(String keyId, String scope, List<String> signedHeaders, String 
                 && isScope(id[1])) {
             return new Signature(id[0], id[1], List.of(headers.split(";", MAX_SIGNED_HEADERS)), digits);
         }
-        throw SqsError.INCOMPLETE_SIGNATURE.because(
-                "The Authorization header must be " + ALGORITHM + " Credential=ID/DAY/REGION/sqs/aws4_request, SignedHeaders=..., Signature=...");
+        throw SqsError.INCOMPLETE_SIGNATURE.because("The Authorization header must be " + ALGORITHM
+                + " Credential=ID/DAY/REGION/sqs/aws4_request, SignedHeaders=..., Signature=...");
     }
 
     private static boolean isScope(String scope) {
         return scope.length() <= MAX_SCOPE_CHARS
                 && scope.indexOf('/') == DAY_CHARS
                 && scope.endsWith("/sqs/aws4_request")
-                && scope.chars().allMatch(each -> each > ' ' && each <= '~' && each != ':' && each != '"' && each != '\\')
+                && scope.chars()
+                        .allMatch(each -> each > ' ' && each <= '~' && each != ':' && each != '"' && each != '\\')
                 && scope.split("/", -1).length == SCOPE_PARTS;
     }
 
@@ -74,7 +76,8 @@ record Signature(String keyId, String scope, List<String> signedHeaders, String 
                 || !signedHeaders.contains("x-amz-date")
                 || (!head.target().isEmpty() && !signedHeaders.contains("x-amz-target"))
                 || new HashSet<>(signedHeaders).size() < signedHeaders.size()) {
-            throw SqsError.INCOMPLETE_SIGNATURE.because("Host, X-Amz-Date and any X-Amz-Target must be signed, and no header twice.");
+            throw SqsError.INCOMPLETE_SIGNATURE.because(
+                    "Host, X-Amz-Date and any X-Amz-Target must be signed, and no header twice.");
         }
         String time = head.header("x-amz-date");
         long millis = millisOf(time);
@@ -82,8 +85,9 @@ record Signature(String keyId, String scope, List<String> signedHeaders, String 
             throw SqsError.SIGNATURE_DOES_NOT_MATCH.because("The credential's day isn't that of X-Amz-Date.");
         }
         if (Math.abs(millis - nowMillis) > MAX_SKEW_MILLIS) {
-            throw SqsError.REQUEST_EXPIRED.because("The request was signed at %s, which is over 15 minutes from the node's time, %s."
-                    .formatted(time, TIME.format(Instant.ofEpochMilli(nowMillis))));
+            throw SqsError.REQUEST_EXPIRED.because(
+                    "The request was signed at %s, which is over 15 minutes from the node's time, %s."
+                            .formatted(time, TIME.format(Instant.ofEpochMilli(nowMillis))));
         }
     }
 
@@ -121,11 +125,21 @@ record Signature(String keyId, String scope, List<String> signedHeaders, String 
                 .append('\n');
         for (String name : signedHeaders) {
             String values = String.join(",", head.http().headers().getAll(name));
-            request.append(name).append(':').append(SPACES.matcher(values).replaceAll(" ")).append('\n');
+            request.append(name)
+                    .append(':')
+                    .append(SPACES.matcher(values).replaceAll(" "))
+                    .append('\n');
         }
-        request.append('\n').append(String.join(";", signedHeaders)).append('\n').append(bodyHash);
+        request.append('\n')
+                .append(String.join(";", signedHeaders))
+                .append('\n')
+                .append(bodyHash);
         String signed = String.join(
-                "\n", ALGORITHM, head.header("x-amz-date"), scope, Digests.sha256(request.toString().getBytes(ISO_8859_1)));
+                "\n",
+                ALGORITHM,
+                head.header("x-amz-date"),
+                scope,
+                Digests.sha256(request.toString().getBytes(ISO_8859_1)));
         String expected = HexFormat.of().formatHex(Scram.SHA_256.hmac(signingKey, signed));
         return MessageDigest.isEqual(expected.getBytes(US_ASCII), digits.getBytes(ISO_8859_1));
     }
@@ -134,7 +148,8 @@ record Signature(String keyId, String scope, List<String> signedHeaders, String 
         return query.isEmpty()
                 ? ""
                 : UrlEncoding.fieldsOf(query.getBytes(ISO_8859_1)).stream()
-                        .map(field -> Map.entry(UrlEncoding.encode(field.getKey()), UrlEncoding.encode(field.getValue())))
+                        .map(field ->
+                                Map.entry(UrlEncoding.encode(field.getKey()), UrlEncoding.encode(field.getValue())))
                         .sorted(Map.Entry.<String, String>comparingByKey().thenComparing(Map.Entry.comparingByValue()))
                         .map(field -> field.getKey() + "=" + field.getValue())
                         .collect(Collectors.joining("&"));

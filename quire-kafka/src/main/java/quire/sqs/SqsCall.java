@@ -1,11 +1,11 @@
 package quire.sqs;
 
-import org.apache.kafka.common.acl.AclOperation;
-import quire.kafka.Caller;
+import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import org.apache.kafka.common.acl.AclOperation;
+import quire.kafka.Caller;
 import quire.kafka.net.HttpSocket;
-import java.util.List;
 import quire.kafka.net.Loop;
 import quire.model.RequestCancellation;
 import quire.pacing.SocketCancellation;

@@ -1,9 +1,9 @@
 package quire.sqs;
 
-import io.netty.handler.codec.http.HttpUtil;
-
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,15 +12,15 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
-import quire.kafka.net.HttpSocket;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.netty.util.ReferenceCountUtil;
-import io.netty.buffer.Unpooled;
+import quire.kafka.net.HttpSocket;
 
 /** One HTTP connection. It serves a request at a time, and closes after a refusal that has left a body unread. */
 final class SqsConnection extends ChannelInboundHandlerAdapter {
@@ -52,7 +52,8 @@ final class SqsConnection extends ChannelInboundHandlerAdapter {
         this.server = server;
         this.socket = socket;
         this.channel = socket.channel();
-        this.authenticator = new Authenticator(server.tls, server.locator.catalog().tenants(), socket.loop().clock(), socket.client());
+        this.authenticator = new Authenticator(
+                server.tls, server.locator.catalog().tenants(), socket.loop().clock(), socket.client());
     }
 
     static ChannelHandler newDecoder() {
@@ -84,7 +85,8 @@ final class SqsConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         seconds = 0;
-        isLastRequest = !head.http().protocolVersion().equals(HttpVersion.HTTP_1_1) || !HttpUtil.isKeepAlive(head.http());
+        isLastRequest =
+                !head.http().protocolVersion().equals(HttpVersion.HTTP_1_1) || !HttpUtil.isKeepAlive(head.http());
         var begun = new Exchange(this, head);
         exchange = begun;
         begun.begin();
@@ -121,7 +123,8 @@ final class SqsConnection extends ChannelInboundHandlerAdapter {
         isLastRequest |= mustClose;
         isWriting = true;
         seconds = 0;
-        ByteBuf bytes = reply.encode(channel.alloc(), isLastRequest, socket.loop().clock().wallMillis());
+        ByteBuf bytes = reply.encode(
+                channel.alloc(), isLastRequest, socket.loop().clock().wallMillis());
         socket.countReply(bytes.readableBytes());
         channel.writeAndFlush(bytes).addListener(written -> {
             isWriting = false;

@@ -18,7 +18,9 @@ final class SqsException extends RuntimeException {
 
     /** Anything else is a bug, and is reported. */
     static SqsException from(Throwable failure) {
-        Throwable cause = failure instanceof CompletionException && failure.getCause() instanceof Throwable inner ? inner : failure;
+        Throwable cause = failure instanceof CompletionException && failure.getCause() instanceof Throwable inner
+                ? inner
+                : failure;
         if (cause instanceof SqsException refusal) {
             return refusal;
         }
@@ -27,7 +29,8 @@ final class SqsException extends RuntimeException {
     }
 
     static SqsException noController() {
-        return SqsError.SERVICE_UNAVAILABLE.because("No controller answered, so this node's metadata may be out of date.");
+        return SqsError.SERVICE_UNAVAILABLE.because(
+                "No controller answered, so this node's metadata may be out of date.");
     }
 
     /** A client's own text, made short and safe for a reply or a log. */

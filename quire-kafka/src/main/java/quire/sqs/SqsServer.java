@@ -1,26 +1,26 @@
 package quire.sqs;
 
-import quire.kafka.quota.Accounts;
-import java.util.ArrayList;
-import quire.broker.Broker;
 import io.netty.channel.Channel;
-import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import java.util.HashMap;
-import quire.kafka.net.HttpSocket;
-import quire.kafka.KafkaConfig;
 import java.util.LinkedHashMap;
 import java.util.List;
-import quire.kafka.net.Loop;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import quire.kafka.cluster.PartitionLocator;
-import quire.broker.ServingState;
 import java.util.Set;
-import quire.feature.queues.SqsDesk;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import quire.security.Tls;
+import org.jspecify.annotations.Nullable;
+import quire.broker.Broker;
+import quire.broker.ServingState;
+import quire.feature.queues.SqsDesk;
+import quire.kafka.KafkaConfig;
+import quire.kafka.cluster.PartitionLocator;
+import quire.kafka.net.HttpSocket;
+import quire.kafka.net.Loop;
+import quire.kafka.quota.Accounts;
 import quire.model.WatchedFuture;
+import quire.security.Tls;
 
 /** Serves SQS's API on the client port's loops. */
 public final class SqsServer {
@@ -31,8 +31,14 @@ public final class SqsServer {
 
     /** Amazon's other actions, which are about permissions, tags, and moving messages back from a dead-letter queue. */
     private static final Set<String> UNSUPPORTED = Set.of(
-            "AddPermission", "RemovePermission", "TagQueue", "UntagQueue", "ListQueueTags",
-            "StartMessageMoveTask", "CancelMessageMoveTask", "ListMessageMoveTasks");
+            "AddPermission",
+            "RemovePermission",
+            "TagQueue",
+            "UntagQueue",
+            "ListQueueTags",
+            "StartMessageMoveTask",
+            "CancelMessageMoveTask",
+            "ListMessageMoveTasks");
 
     final PartitionLocator locator;
     final Accounts accounts;
@@ -43,12 +49,18 @@ public final class SqsServer {
     private final Map<Loop, LoopConnections> byLoop = new HashMap<>();
 
     /** @param tls null while authentication is off */
-    public SqsServer(SqsDesk desk, PartitionLocator locator, Accounts accounts, List<Loop> loops, KafkaConfig.Limits limits, @Nullable Tls tls) {
+    public SqsServer(
+            SqsDesk desk,
+            PartitionLocator locator,
+            Accounts accounts,
+            List<Loop> loops,
+            KafkaConfig.Limits limits,
+            @Nullable Tls tls) {
         this.locator = locator;
         this.accounts = accounts;
         this.limits = limits;
         this.tls = tls;
-        
+
         desk.attach(new StoredMessages(accounts));
         var queues = new QueueAccess(locator);
         actions.putAll(new QueueActions(locator, queues, desk).byName());
@@ -84,7 +96,8 @@ public final class SqsServer {
     /** Ends long polls, and closes each connection once it has had its reply. Any thread may call it. It completes within a moment. */
     public CompletableFuture<Void> dismissClients() {
         CompletableFuture<Void> closed = WatchedFuture.allOf(byLoop.values().stream()
-                .map(each -> WatchedFuture.completedFuture(each).thenComposeAsync(LoopConnections::dismissAll, each.loop))
+                .map(each ->
+                        WatchedFuture.completedFuture(each).thenComposeAsync(LoopConnections::dismissAll, each.loop))
                 .toArray(CompletableFuture[]::new));
         return locator.clock().completeOnTimeout(closed, null, FAREWELL_MILLIS + 100, TimeUnit.MILLISECONDS);
     }

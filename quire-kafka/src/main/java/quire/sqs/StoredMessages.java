@@ -1,20 +1,20 @@
 package quire.sqs;
 
-import quire.model.entry.Aborts;
-import quire.kafka.quota.Accounts;
-import java.util.ArrayList;
-import quire.model.entry.BatchBytes;
-import quire.kafka.batch.BatchRewriter;
-import org.apache.kafka.common.record.internal.CompressionType;
-import java.io.IOException;
-import quire.kafka.batch.Inflation;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongList;
-import quire.kafka.batch.MessageWalk;
-import quire.feature.queues.SqsHost;
-import quire.kafka.batch.StoredRecords;
-import quire.feature.queues.delivery.Timestamps;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.record.internal.CompressionType;
+import quire.feature.queues.SqsHost;
+import quire.feature.queues.delivery.Timestamps;
+import quire.kafka.batch.BatchRewriter;
+import quire.kafka.batch.Inflation;
+import quire.kafka.batch.MessageWalk;
+import quire.kafka.batch.StoredRecords;
+import quire.kafka.quota.Accounts;
+import quire.model.entry.Aborts;
+import quire.model.entry.BatchBytes;
 
 /** Looks inside batches for the leaders of SQS queues. */
 public record StoredMessages(Accounts accounts) implements SqsHost {
@@ -52,7 +52,8 @@ public record StoredMessages(Accounts accounts) implements SqsHost {
                 }
                 if (wanted.getLong(next) == message.offset() && !aborts.cover(batch)) {
                     byte[] content = contentOf(message);
-                    found.add(new Stored(message.offset(), message.timestamp(), MessageLayout.isDelayed(content), content));
+                    found.add(new Stored(
+                            message.offset(), message.timestamp(), MessageLayout.isDelayed(content), content));
                     bytes += content.length;
                 }
                 return true;

@@ -1,9 +1,9 @@
 package quire.sqs;
 
-import quire.kafka.quota.Accounts;
-import quire.kafka.quota.ConnectionAllowance;
 import quire.kafka.net.HttpSocket;
 import quire.kafka.net.share.Share;
+import quire.kafka.quota.Accounts;
+import quire.kafka.quota.ConnectionAllowance;
 import quire.security.admission.UnauthenticatedConnection;
 
 /** What a connection uses of the tenant whose request it serves: its quotas, and its share of the loop. */
@@ -17,7 +17,11 @@ record Tenancy(String tenant, long tenantId, ConnectionAllowance allowance, Shar
             throw SqsError.REQUEST_THROTTLED.because("The tenant has all the connections to one node that it may.");
         }
         stranger.recognise();
-        return new Tenancy(identity.tenant(), identity.caller().tenantId(), allowance, socket.shares().join(identity.tenant()));
+        return new Tenancy(
+                identity.tenant(),
+                identity.caller().tenantId(),
+                allowance,
+                socket.shares().join(identity.tenant()));
     }
 
     boolean isFor(Authenticator.Identity identity) {

@@ -64,7 +64,8 @@ final class TestServer implements AutoCloseable {
                     () -> new QuorumView(1, 4, 17, Map.of(1, 17L)),
                     List.of(handlers),
                     unadvertised,
-                    null, null);
+                    null,
+                    null);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

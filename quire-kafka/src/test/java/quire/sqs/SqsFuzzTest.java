@@ -1,50 +1,51 @@
 package quire.sqs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import quire.model.entry.Aborts;
-import quire.model.metadata.AdminCommand;
-import quire.model.entry.BatchBytes;
-import quire.kafka.batch.BatchValidator;
-import java.util.concurrent.CompletableFuture;
-import java.nio.file.Files;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpRequest;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import quire.kafka.InMemoryBroker;
 import java.net.InetAddress;
-import quire.kafka.batch.Inflation;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
-import quire.kafka.KafkaConfig;
-import quire.kafka.KafkaServer;
 import java.util.List;
 import java.util.Locale;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.stream.LongStream;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.nio.file.Path;
-import quire.kafka.QuorumView;
 import java.util.Random;
-import quire.feature.queues.Settlement;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import java.net.Socket;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import quire.feature.queues.Settlement;
 import quire.feature.queues.SqsAnswer;
 import quire.feature.queues.SqsDesk;
 import quire.feature.queues.SqsHost;
 import quire.feature.queues.SqsResult;
 import quire.feature.queues.SqsTopics;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import quire.model.metadata.Topic;
-import java.util.UUID;
+import quire.kafka.InMemoryBroker;
+import quire.kafka.KafkaConfig;
+import quire.kafka.KafkaServer;
+import quire.kafka.QuorumView;
+import quire.kafka.batch.BatchValidator;
+import quire.kafka.batch.Inflation;
 import quire.kafka.cluster.UnadvertisedBrokers;
-import io.netty.buffer.Unpooled;
+import quire.model.entry.Aborts;
+import quire.model.entry.BatchBytes;
+import quire.model.metadata.AdminCommand;
+import quire.model.metadata.Topic;
 
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.HttpRequest;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.internals.RecordHeader;
 /**
  * The target of {@code bin/fuzz sqs}, and a replay of its seeds and of damaged copies of them. An input is one request without its
  * Content-Length. A real server must answer it without an internal error. It also serves as a Kafka client's header and value,
@@ -53,21 +54,33 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 public class SqsFuzzTest {
     private static final int REQUESTS_PER_SERVER = 5000;
     private static final String HANDLE = new ReceiptHandle(new UUID(1, 2), 3, 4).encode();
-    private static final String SIGNED = "X-Amz-Date: 20270101T000000Z\r\nAuthorization: AWS4-HMAC-SHA256 Credential=acme/20270101/any/sqs/aws4_request,"
-            + " SignedHeaders=host;x-amz-date;x-amz-target, Signature=00\r\n";
+    private static final String SIGNED =
+            "X-Amz-Date: 20270101T000000Z\r\nAuthorization: AWS4-HMAC-SHA256 Credential=acme/20270101/any/sqs/aws4_request,"
+                    + " SignedHeaders=host;x-amz-date;x-amz-target, Signature=00\r\n";
 
     private static final List<String> SEEDS = List.of(
             json("CreateQueue", "\"QueueName\":\"q\",\"Attributes\":{\"DelaySeconds\":\"0\"}"),
-            json("SetQueueAttributes", "\"QueueUrl\":\"q\",\"Attributes\":{\"RedrivePolicy\":\"{\\\"deadLetterTargetArn\\\":\\\"arn:aws:sqs:r:acme:d\\\",\\\"maxReceiveCount\\\":2}\"}"),
+            json(
+                    "SetQueueAttributes",
+                    "\"QueueUrl\":\"q\",\"Attributes\":{\"RedrivePolicy\":\"{\\\"deadLetterTargetArn\\\":\\\"arn:aws:sqs:r:acme:d\\\",\\\"maxReceiveCount\\\":2}\"}"),
             json("GetQueueAttributes", "\"QueueUrl\":\"http://h/acme/q\",\"AttributeNames\":[\"All\"]"),
             json("ListQueues", "\"MaxResults\":1,\"NextToken\":\"a\",\"QueueNamePrefix\":\"\""),
-            json("SendMessageBatch", "\"QueueUrl\":\"q\",\"Entries\":[{\"Id\":\"a\",\"MessageBody\":\"\\ud83d\\ude00\",\"DelaySeconds\":1,\"MessageAttributes\":"
-                    + "{\"n\":{\"DataType\":\"Number.x\",\"StringValue\":\"1e5\"},\"b\":{\"DataType\":\"Binary\",\"BinaryValue\":\"AAE=\"}}}]"),
-            json("ReceiveMessage", "\"QueueUrl\":\"q\",\"AttributeNames\":[\"All\"],\"MessageAttributeNames\":[\"n.*\",\"b\"]"),
-            json("ChangeMessageVisibility", "\"QueueUrl\":\"q\",\"VisibilityTimeout\":1,\"ReceiptHandle\":\"" + HANDLE + "\""),
-            form("Action=SendMessage&MessageBody=a+%C3%A9&MessageAttribute.1.Name=n&MessageAttribute.1.Value.DataType=String&MessageAttribute.1.Value.StringValue=v"),
+            json(
+                    "SendMessageBatch",
+                    "\"QueueUrl\":\"q\",\"Entries\":[{\"Id\":\"a\",\"MessageBody\":\"\\ud83d\\ude00\",\"DelaySeconds\":1,\"MessageAttributes\":"
+                            + "{\"n\":{\"DataType\":\"Number.x\",\"StringValue\":\"1e5\"},\"b\":{\"DataType\":\"Binary\",\"BinaryValue\":\"AAE=\"}}}]"),
+            json(
+                    "ReceiveMessage",
+                    "\"QueueUrl\":\"q\",\"AttributeNames\":[\"All\"],\"MessageAttributeNames\":[\"n.*\",\"b\"]"),
+            json(
+                    "ChangeMessageVisibility",
+                    "\"QueueUrl\":\"q\",\"VisibilityTimeout\":1,\"ReceiptHandle\":\"" + HANDLE + "\""),
+            form(
+                    "Action=SendMessage&MessageBody=a+%C3%A9&MessageAttribute.1.Name=n&MessageAttribute.1.Value.DataType=String&MessageAttribute.1.Value.StringValue=v"),
             form("Action=ReceiveMessage&AttributeName.1=All&MessageAttributeName=All"),
-            form("Action=DeleteMessageBatch&DeleteMessageBatchRequestEntry.1.Id=a&DeleteMessageBatchRequestEntry.1.ReceiptHandle=" + HANDLE),
+            form(
+                    "Action=DeleteMessageBatch&DeleteMessageBatchRequestEntry.1.Id=a&DeleteMessageBatchRequestEntry.1.ReceiptHandle="
+                            + HANDLE),
             "GET /?Action=GetQueueUrl&QueueName=q HTTP/1.1\r\nHost: h\r\n" + SIGNED + "\r\n",
             "sqs.attribute.n:Number\r\n\r\n12");
 
@@ -75,7 +88,8 @@ public class SqsFuzzTest {
     private static int requests;
 
     private static String json(String action, String fields) {
-        return "POST / HTTP/1.1\r\nHost: h\r\n" + SIGNED + "X-Amz-Target: AmazonSQS." + action + "\r\n\r\n{" + fields + "}";
+        return "POST / HTTP/1.1\r\nHost: h\r\n" + SIGNED + "X-Amz-Target: AmazonSQS." + action + "\r\n\r\n{" + fields
+                + "}";
     }
 
     private static String form(String fields) {
@@ -88,10 +102,13 @@ public class SqsFuzzTest {
         try {
             for (String seed : SEEDS) {
                 String answer = serve(seed);
-                assertThat(answer.contains("200 OK")).as(answer).isEqualTo(!seed.contains("sqs.attribute") && !seed.contains("ChangeMessage"));
+                assertThat(answer.contains("200 OK"))
+                        .as(answer)
+                        .isEqualTo(!seed.contains("sqs.attribute") && !seed.contains("ChangeMessage"));
                 for (int i = 0; i < 200; i++) {
                     byte[] damaged = seed.getBytes(ISO_8859_1);
-                    damaged[random.nextInt(damaged.length)] = random.nextBoolean() ? (byte) random.nextInt() : damaged[random.nextInt(damaged.length)];
+                    damaged[random.nextInt(damaged.length)] =
+                            random.nextBoolean() ? (byte) random.nextInt() : damaged[random.nextInt(damaged.length)];
                     fuzzerTestOneInput(damaged);
                 }
             }
@@ -133,13 +150,18 @@ public class SqsFuzzTest {
         String[] parts = request.split("\r\n\r\n", 2);
         String head = parts[0].toLowerCase(Locale.ROOT);
         // The server would rightly wait for more.
-        if (head.contains("content-length") || head.contains("\n\n") || head.contains("\n\r\n") || !(request.startsWith("POST") || request.startsWith("GET "))) {
+        if (head.contains("content-length")
+                || head.contains("\n\n")
+                || head.contains("\n\r\n")
+                || !(request.startsWith("POST") || request.startsWith("GET "))) {
             return "";
         }
         try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.kafka.port())) {
             socket.setSoLinger(true, 0);
             socket.setSoTimeout(20_000);
-            socket.getOutputStream().write((parts[0] + "\r\nContent-Length: " + parts[1].length() + "\r\n\r\n" + parts[1]).getBytes(ISO_8859_1));
+            socket.getOutputStream()
+                    .write((parts[0] + "\r\nContent-Length: " + parts[1].length() + "\r\n\r\n" + parts[1])
+                            .getBytes(ISO_8859_1));
             byte[] reply = new byte[4096];
             return new String(reply, 0, Math.max(0, socket.getInputStream().read(reply)), UTF_8);
         }
@@ -152,8 +174,10 @@ public class SqsFuzzTest {
             if (channel.inboundMessages().peek() instanceof HttpRequest http) {
                 var head = new RequestHead(http);
                 Signature signature = Signature.parse(head.header("authorization"));
-                signature.requireFitFor(head, Instant.parse("2027-01-01T00:00:00Z").toEpochMilli());
-                assertThat(signature.matches(head, input, signature.signingKey("secret"))).isFalse();
+                signature.requireFitFor(
+                        head, Instant.parse("2027-01-01T00:00:00Z").toEpochMilli());
+                assertThat(signature.matches(head, input, signature.signingKey("secret")))
+                        .isFalse();
             }
         } catch (SqsException _) {
             // Refused, as it should be.
@@ -167,8 +191,10 @@ public class SqsFuzzTest {
         var record = new SimpleRecord(0, null, value, new Header[] {new RecordHeader(parts[0], value)});
         Server present = Objects.requireNonNull(server);
         for (SqsAnswer.Delivery delivery : present.deliveriesOf(MessageLayout.batchOf(List.of(record)))) {
-            MessageLayout.Content content = MessageLayout.read(delivery, new Topic("acme.q", 1, 1, 0, new int[1], Map.of()));
-            assertThat(MessageText.isLegal(content.id() + content.body() + content.trace())).isTrue();
+            MessageLayout.Content content =
+                    MessageLayout.read(delivery, new Topic("acme.q", 1, 1, 0, new int[1], Map.of()));
+            assertThat(MessageText.isLegal(content.id() + content.body() + content.trace()))
+                    .isTrue();
             assertThat(content.attributes()).allMatch(attribute -> attribute.objection() == null);
         }
     }
@@ -181,23 +207,43 @@ public class SqsFuzzTest {
         private @Nullable SqsHost host;
 
         Server() throws IOException {
-            var config = new KafkaConfig("127.0.0.1", 0, KafkaConfig.Loops.single(), new KafkaConfig.NewTopics(false, 1), KafkaConfig.Limits.USUAL);
-            kafka = KafkaServer.start(config, broker, () -> new QuorumView(1, 1, 1, Map.of()), List.of(), new UnadvertisedBrokers(() -> 0), this, null);
-            broker.administer(Stream.of("acme.q", "acme.d")
-                    .<AdminCommand>map(name -> new AdminCommand.CreateTopic(name, 1, Map.of(SqsTopics.TYPE, SqsTopics.STANDARD), -1))
-                    .toList(), 1000).join();
+            var config = new KafkaConfig(
+                    "127.0.0.1",
+                    0,
+                    KafkaConfig.Loops.single(),
+                    new KafkaConfig.NewTopics(false, 1),
+                    KafkaConfig.Limits.USUAL);
+            kafka = KafkaServer.start(
+                    config,
+                    broker,
+                    () -> new QuorumView(1, 1, 1, Map.of()),
+                    List.of(),
+                    new UnadvertisedBrokers(() -> 0),
+                    this,
+                    null);
+            broker.administer(
+                            Stream.of("acme.q", "acme.d")
+                                    .<AdminCommand>map(name -> new AdminCommand.CreateTopic(
+                                            name, 1, Map.of(SqsTopics.TYPE, SqsTopics.STANDARD), -1))
+                                    .toList(),
+                            1000)
+                    .join();
         }
 
         List<SqsAnswer.Delivery> deliveriesOf(byte[] batch) {
             BatchValidator.validate(batch, new Inflation(0));
             var offsets = LongArrayList.toList(LongStream.range(0, 10));
-            return Objects.requireNonNull(host).find("acme", List.of(new BatchBytes(batch)), offsets, Aborts.NONE, 1 << 20).messages().stream()
+            return Objects.requireNonNull(host)
+                    .find("acme", List.of(new BatchBytes(batch)), offsets, Aborts.NONE, 1 << 20)
+                    .messages()
+                    .stream()
                     .map(each -> new SqsAnswer.Delivery(each.offset(), 1, each.timestamp(), each.content()))
                     .toList();
         }
 
         private CompletableFuture<SqsAnswer> confirm() {
-            return CompletableFuture.completedFuture(new SqsAnswer(SqsResult.OK, latest, List.of(), new SqsAnswer.Counts(0, 0, 0)));
+            return CompletableFuture.completedFuture(
+                    new SqsAnswer(SqsResult.OK, latest, List.of(), new SqsAnswer.Counts(0, 0, 0)));
         }
 
         @Override

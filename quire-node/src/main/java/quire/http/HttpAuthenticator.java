@@ -62,7 +62,7 @@ public final class HttpAuthenticator {
             "GET /api/account",
             "GET /api/account/bills",
             "GET /api/account/refusals",
-"POST /api/access-key");
+            "POST /api/access-key");
 
     /** Saving usage only hastens what a node does anyway, and a bill can't be read whole without it. */
     private static final Set<String> HARMLESS_POSTS = Set.of(LOG_IN, LOG_OUT, "POST /api/usage/save");

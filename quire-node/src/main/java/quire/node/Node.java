@@ -1,7 +1,5 @@
 package quire.node;
 
-import quire.feature.queues.SqsDesk;
-
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
@@ -30,6 +28,7 @@ import quire.broker.RecalledCatalog;
 import quire.broker.engine.Engine;
 import quire.controller.commit.Quorum;
 import quire.controller.recovery.Fork;
+import quire.feature.queues.SqsDesk;
 import quire.feature.quotas.HoldingsExchange;
 import quire.feature.quotas.RateExchange;
 import quire.groups.Groups;
@@ -106,7 +105,13 @@ public final class Node implements NodeView {
         this.omissionFiles = UnadvertisedBrokerFiles.keep(config.data(), groups.unadvertised());
         // Registering comes last, since other nodes then send clients here.
         this.kafka = KafkaServer.start(
-                kafkaConfig(), host.broker(), this::quorumView, groups.specs(), groups.unadvertised(), host.broker().service(SqsDesk.class), tls);
+                kafkaConfig(),
+                host.broker(),
+                this::quorumView,
+                groups.specs(),
+                groups.unadvertised(),
+                host.broker().service(SqsDesk.class),
+                tls);
         this.billing = new NodeBilling(config, host, kafka.accounts());
         shareQuotas(host, kafka, groups);
         Path store = config.data().resolve("store");

@@ -71,9 +71,9 @@ public final class Attempt {
     boolean isOverTheWire;
 
     /** Whether its node may send the very same batch again, as it does for SQS's clients. */
- boolean mayBeRepeated;
+    boolean mayBeRepeated;
 
- boolean committed;
+    boolean committed;
 
     @Nullable
     AppendResult result;

@@ -1,8 +1,5 @@
 package quire.simulator;
 
-import quire.feature.queues.SqsTopics;
-import quire.model.metadata.Topic;
-
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -10,10 +7,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import quire.feature.queues.SqsTopics;
 import quire.feature.queues.state.QueueState;
 import quire.feature.queues.state.Queues;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.CleanupPolicy;
+import quire.model.metadata.Topic;
 import quire.partition.JournalState;
 
 /**
@@ -59,7 +58,8 @@ final class CompactionWorkload implements Workload {
                 random.oneOf(cluster.partitions()).topic().number(), settings(), List.of());
         SimulatedNode node = random.oneOf(cluster.nodes());
         // The front end refuses to compact an SQS queue.
-        boolean isQueue = cluster.consensus.committed().catalog().topic(command.number()) instanceof Topic topic && SqsTopics.isQueue(topic);
+        boolean isQueue = cluster.consensus.committed().catalog().topic(command.number()) instanceof Topic topic
+                && SqsTopics.isQueue(topic);
         if (node.isRunning() && !isQueue) {
             world.note(() -> "OPERATOR " + command);
             node.broker().administer(List.of(command), 1000);

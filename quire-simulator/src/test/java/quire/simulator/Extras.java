@@ -17,7 +17,7 @@ record Extras(
         boolean lastRelease,
         boolean earlyLoss,
         boolean frontEnd,
- boolean sqs) {
+        boolean sqs) {
     static final long FIRST_SEED = 10_000_001;
     static final long FIRST_FRONT_END_SEED = 20_000_001;
     static final long FIRST_SQS_SEED = 30_000_001;
@@ -35,6 +35,6 @@ record Extras(
                         dice.chance(0.3),
                         dice.chance(0.25),
                         seed >= FIRST_FRONT_END_SEED,
- seed >= FIRST_SQS_SEED);
+                        seed >= FIRST_SQS_SEED);
     }
 }

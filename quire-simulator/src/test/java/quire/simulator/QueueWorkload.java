@@ -1,7 +1,5 @@
 package quire.simulator;
 
-import java.util.function.BiConsumer;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -11,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueHost;
@@ -191,7 +190,7 @@ final class QueueWorkload implements Workload {
             queues.stream()
                     .filter(queue -> queue.group.equals(postmark.group()))
                     .forEach(queue -> queue.onDeadLetters(offsets, letters));
- letterWatchers.getOrDefault(postmark.group(), (_, _) -> {}).accept(offsets, letters);
+            letterWatchers.getOrDefault(postmark.group(), (_, _) -> {}).accept(offsets, letters);
             return new QueueHost.Letters(
                     new BatchBytes(letters.toBatch()),
                     offsets.stream()

@@ -13,7 +13,7 @@ class RandomSchedulesTest {
     private static final int WITH_EXTRAS = 60;
     private static final int SEARCHED_FOR_ALL_FEATURES = 600;
     private static final int WITH_FRONT_ENDS = 200;
- private static final int WITH_SQS = 50;
+    private static final int WITH_SQS = 50;
 
     @Test
     @Tag("cores:8")
@@ -70,13 +70,15 @@ class RandomSchedulesTest {
     @Tag("cores:8")
     void schedulesWithSqsQueuesKeepEveryPromise() {
         int threads = Runtime.getRuntime().availableProcessors();
-        Campaign.Result result = Campaign.run(Extras.FIRST_SQS_SEED, Extras.FIRST_SQS_SEED + WITH_SQS - 1, threads, false);
+        Campaign.Result result =
+                Campaign.run(Extras.FIRST_SQS_SEED, Extras.FIRST_SQS_SEED + WITH_SQS - 1, threads, false);
 
         assertThat(result.failures().values()).isEmpty();
         assertThat(result.reached().keySet()).containsAll(Situation.ofSqs());
     }
 
-    @Test void aSeedGivesTheSameHistoryEveryTimeTracedOrNot() {
+    @Test
+    void aSeedGivesTheSameHistoryEveryTimeTracedOrNot() {
         Set<Long> digests = new HashSet<>();
         for (long seed : firstSeeds(30, 5)) {
             long digest = Schedule.run(seed, null).digest();

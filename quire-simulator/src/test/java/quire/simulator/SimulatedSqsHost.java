@@ -1,14 +1,15 @@
 package quire.simulator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import quire.model.entry.Aborts;
-import java.util.ArrayList;
-import quire.model.entry.BatchBytes;
-import java.util.List;
+
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import quire.feature.queues.SqsHost;
 import quire.feature.queues.delivery.Timestamps;
+import quire.model.entry.Aborts;
+import quire.model.entry.BatchBytes;
 
 /** Takes each offset of an {@link Attempt}'s batch for a message, whose content is the batch's text. */
 public record SimulatedSqsHost(SimulatedCluster cluster) implements SqsHost {
@@ -27,10 +28,15 @@ public record SimulatedSqsHost(SimulatedCluster cluster) implements SqsHost {
         List<Stored> found = new ArrayList<>();
         for (BatchBytes batch : batches) {
             String text = Attempt.textIn(batch.array());
-            byte[] content = text.substring(0, Math.min(text.length(), MAX_CONTENT_CHARS)).getBytes(UTF_8);
+            byte[] content = text.substring(0, Math.min(text.length(), MAX_CONTENT_CHARS))
+                    .getBytes(UTF_8);
             wanted.longStream()
-                    .filter(offset -> batch.baseOffset() <= offset && offset < batch.endOffset() && !batch.isMarker() && !aborts.cover(batch))
-                    .forEach(offset -> found.add(new Stored(offset, batch.maxTimestamp(), text.equals(DELAYED), content)));
+                    .filter(offset -> batch.baseOffset() <= offset
+                            && offset < batch.endOffset()
+                            && !batch.isMarker()
+                            && !aborts.cover(batch))
+                    .forEach(offset ->
+                            found.add(new Stored(offset, batch.maxTimestamp(), text.equals(DELAYED), content)));
         }
         return new Found(found, batches.getLast().endOffset());
     }

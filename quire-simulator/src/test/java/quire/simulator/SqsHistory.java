@@ -1,21 +1,22 @@
 package quire.simulator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.HashMap;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import quire.model.metadata.Route;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import quire.feature.queues.Settlement;
 import quire.feature.queues.SqsAnswer;
 import quire.feature.queues.SqsMessage;
 import quire.feature.queues.SqsResult;
-import java.util.TreeMap;
+import quire.model.metadata.Route;
 
 /** All that one SQS queue's clients were told. It knows nothing of the queue's state. */
 final class SqsHistory {
@@ -77,7 +78,9 @@ final class SqsHistory {
     }
 
     boolean isServed() {
-        return partition.exists() && partition.keepsPromises() && partition.cluster.clusterVersion() >= SqsMessage.FIRST_VERSION;
+        return partition.exists()
+                && partition.keepsPromises()
+                && partition.cluster.clusterVersion() >= SqsMessage.FIRST_VERSION;
     }
 
     private Job job(long offset) {
@@ -91,25 +94,45 @@ final class SqsHistory {
     }
 
     void onSent(Attempt attempt, SqsResult result) {
-        require(result != SqsResult.OK || attempt.committed, partition.history.nextOffset(), "was confirmed, but isn't committed");
+        require(
+                result != SqsResult.OK || attempt.committed,
+                partition.history.nextOffset(),
+                "was confirmed, but isn't committed");
     }
 
     /** @param askedAt a reply may be slow, so only what was confirmed before its request counts against it */
     Receipt onDelivery(SqsAnswer.Delivery delivery, long askedAt, int hideMillis) {
         long offset = delivery.offset();
-        world.note(() -> Trace.DETAIL + "%s delivers offset %d for time %d, hidden for %d ms".formatted(partition, offset, delivery.number(), hideMillis));
+        world.note(() -> Trace.DETAIL
+                + "%s delivers offset %d for time %d, hidden for %d ms"
+                        .formatted(partition, offset, delivery.number(), hideMillis));
         var receipt = new Receipt(delivery, partition, askedAt + hideMillis * World.MILLI);
         if (!isServed()) {
             return receipt;
         }
         Job job = job(offset);
-        require(offset < partition.history.transactions.stableOffset(), offset, "was delivered before it was committed and stable");
+        require(
+                offset < partition.history.transactions.stableOffset(),
+                offset,
+                "was delivered before it was committed and stable");
         Attempt sent = partition.history.attemptAt(offset);
-        require(sent.text().startsWith(new String(delivery.content(), UTF_8)), offset, "was delivered with another's content");
-        require(!sent.text().equals(SimulatedSqsHost.DELAYED) || world.now() + SLACK >= sent.stampedAt, offset, "was delivered before its delay ended");
+        require(
+                sent.text().startsWith(new String(delivery.content(), UTF_8)),
+                offset,
+                "was delivered with another's content");
+        require(
+                !sent.text().equals(SimulatedSqsHost.DELAYED) || world.now() + SLACK >= sent.stampedAt,
+                offset,
+                "was delivered before its delay ended");
         require(job.deletedAt > askedAt, offset, "was delivered after its deletion was confirmed");
-        require(purgedEnds.headMap(askedAt).values().stream().allMatch(end -> offset >= end), offset, "was delivered after a purge");
-        require(job.receipts.stream().noneMatch(other -> other.number == receipt.number), offset, "had the same delivery twice");
+        require(
+                purgedEnds.headMap(askedAt).values().stream().allMatch(end -> offset >= end),
+                offset,
+                "was delivered after a purge");
+        require(
+                job.receipts.stream().noneMatch(other -> other.number == receipt.number),
+                offset,
+                "had the same delivery twice");
         job.receipts.add(receipt);
         checkHidden(job);
         return receipt;
@@ -119,7 +142,9 @@ final class SqsHistory {
     private void checkHidden(Job job) {
         for (Receipt earlier : job.receipts) {
             require(
-                    job.receipts.stream().noneMatch(later -> later.number > earlier.number && later.receivedAt + SLACK < earlier.surelyHiddenUntil()),
+                    job.receipts.stream()
+                            .noneMatch(later -> later.number > earlier.number
+                                    && later.receivedAt + SLACK < earlier.surelyHiddenUntil()),
                     earlier.offset,
                     "was delivered while it was hidden");
         }
@@ -133,7 +158,9 @@ final class SqsHistory {
             return (result, _) -> {
                 if (result == SqsResult.OK) {
                     job.deletedAt = Math.min(job.deletedAt, world.now());
-                    world.reachIf(partition.row().leader() != receipt.leader, Situation.SQS_MESSAGE_DELETED_UNDER_A_LATER_LEADER);
+                    world.reachIf(
+                            partition.row().leader() != receipt.leader,
+                            Situation.SQS_MESSAGE_DELETED_UNDER_A_LATER_LEADER);
                 }
             };
         }
@@ -177,12 +204,18 @@ final class SqsHistory {
         if (!isServed()) {
             return Optional.empty();
         }
-        checkedOffset = LongStream.of(checkedOffset, partition.history.startOffset(), unconfirmedPurges > 0 ? goalOffset : mayBePurgedBefore).max().orElseThrow();
+        checkedOffset = LongStream.of(
+                        checkedOffset,
+                        partition.history.startOffset(),
+                        unconfirmedPurges > 0 ? goalOffset : mayBePurgedBefore)
+                .max()
+                .orElseThrow();
         while (checkedOffset < goalOffset && hasEnded(checkedOffset)) {
             checkedOffset++;
         }
         return checkedOffset < goalOffset
-                ? Optional.of("offset %d of the SQS queue %s has been neither deleted nor dead-lettered".formatted(checkedOffset, partition))
+                ? Optional.of("offset %d of the SQS queue %s has been neither deleted nor dead-lettered"
+                        .formatted(checkedOffset, partition))
                 : Optional.empty();
     }
 
@@ -191,6 +224,7 @@ final class SqsHistory {
         Job job = job(offset);
         return !partition.history.attemptAt(offset).mayBeRepeated
                 || job.mayBeDeleted
-                || job.deadLetters.stream().anyMatch(letters -> letters.committed || !letters.partition.keepsPromises());
+                || job.deadLetters.stream()
+                        .anyMatch(letters -> letters.committed || !letters.partition.keepsPromises());
     }
 }

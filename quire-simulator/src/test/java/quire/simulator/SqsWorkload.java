@@ -1,20 +1,20 @@
 package quire.simulator;
 
 import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import quire.feature.queues.Settlement;
 import quire.feature.queues.SqsAnswer;
 import quire.feature.queues.SqsDesk;
 import quire.feature.queues.SqsResult;
 import quire.feature.queues.SqsTopics;
-import java.util.stream.Stream;
 
 /**
  * Uses an SQS queue and its dead-letter queue through any node, while faults strike and their partitions move. The other workloads
@@ -47,10 +47,15 @@ final class SqsWorkload implements Workload {
     public void prepare() {
         if (cluster.blueprint.extras.sqs()) {
             add(DEAD_LETTERS, Map.of(SqsTopics.TYPE, SqsTopics.STANDARD));
-            add("tenant0.sqs", Map.of(
-                    SqsTopics.TYPE, SqsTopics.STANDARD,
-                    SqsTopics.DEAD_LETTER_TOPIC, DEAD_LETTERS,
-                    SqsTopics.MAX_RECEIVES, "" + random.nextInt(1, 5)));
+            add(
+                    "tenant0.sqs",
+                    Map.of(
+                            SqsTopics.TYPE,
+                            SqsTopics.STANDARD,
+                            SqsTopics.DEAD_LETTER_TOPIC,
+                            DEAD_LETTERS,
+                            SqsTopics.MAX_RECEIVES,
+                            "" + random.nextInt(1, 5)));
         }
     }
 
@@ -123,7 +128,8 @@ final class SqsWorkload implements Workload {
         SqsDesk desk = via.broker.service(SqsDesk.class);
         if (random.chance(0.005)) {
             Consumer<SqsResult> onAnswer = queue.onPurge();
-            var _ = desk.purge(queue.partition.topic(), () -> SqsResult.OK).thenAccept(answer -> onAnswer.accept(answer.result()));
+            var _ = desk.purge(queue.partition.topic(), () -> SqsResult.OK)
+                    .thenAccept(answer -> onAnswer.accept(answer.result()));
             return;
         }
         boolean isDelayed = random.chance(0.2);
@@ -153,7 +159,10 @@ final class SqsWorkload implements Workload {
         }
 
         /** The next step is outside the future, which would swallow an exception. */
-        private void ask(Function<SqsDesk, CompletableFuture<SqsAnswer>> request, BiConsumer<SqsDesk, SqsAnswer> onAnswer, Runnable next) {
+        private void ask(
+                Function<SqsDesk, CompletableFuture<SqsAnswer>> request,
+                BiConsumer<SqsDesk, SqsAnswer> onAnswer,
+                Runnable next) {
             long number = ++requests;
             if (!hasWork(queue) || !(random.oneOf(cluster.nodes()).process() instanceof NodeProcess via)) {
                 busyUntil = 0;
@@ -161,21 +170,30 @@ final class SqsWorkload implements Workload {
             }
             busyUntil = world.now() + (isUnderLoad ? random.between(2 * World.SECOND, SILENCE) : 2 * World.SECOND);
             SqsDesk desk = via.broker.service(SqsDesk.class);
-            var _ = request.apply(desk).thenAccept(answer -> world.after(0, () -> {
-                onAnswer.accept(desk, answer);
-                if (number == requests) {
-                    world.after(isUnderLoad || answer.result() != SqsResult.OK ? random.between(World.MILLI, World.SECOND) : 0, () -> {
+            var _ = request.apply(desk)
+                    .thenAccept(answer -> world.after(0, () -> {
+                        onAnswer.accept(desk, answer);
                         if (number == requests) {
-                            next.run();
+                            world.after(
+                                    isUnderLoad || answer.result() != SqsResult.OK
+                                            ? random.between(World.MILLI, World.SECOND)
+                                            : 0,
+                                    () -> {
+                                        if (number == requests) {
+                                            next.run();
+                                        }
+                                    });
                         }
-                    });
-                }
-            }));
+                    }));
         }
 
         private void receive() {
             var wanted = isUnderLoad
-                    ? new SqsDesk.Wanted(random.nextInt(1, 11), (int) random.between(1, 200), random.chance(0.1) ? 0 : (int) random.between(100, 6000), random.chance(0.3) ? 0 : 1500)
+                    ? new SqsDesk.Wanted(
+                            random.nextInt(1, 11),
+                            (int) random.between(1, 200),
+                            random.chance(0.1) ? 0 : (int) random.between(100, 6000),
+                            random.chance(0.3) ? 0 : 1500)
                     : new SqsDesk.Wanted(100, 1 << 20, 2000, 1000);
             long askedAt = world.now();
             List<SqsHistory.Receipt> receipts = new ArrayList<>();
@@ -185,13 +203,16 @@ final class SqsWorkload implements Workload {
                 return SqsResult.OK;
             };
             ask(
-                    desk -> desk.receive(queue.partition.topic(), wanted, client).answer(),
+                    desk -> desk.receive(queue.partition.topic(), wanted, client)
+                            .answer(),
                     (desk, answer) -> {
                         world.reachIf(tries[0] == 2 && !answer.deliveries().isEmpty(), Situation.SQS_POLL_WOKEN);
                         if (isUnderLoad && random.chance(0.05)) {
                             desk.giveBack(queue.partition.topic(), answer.deliveries());
                         } else {
-                            answer.deliveries().forEach(each -> receipts.add(queue.onDelivery(each, askedAt, wanted.hideMillis())));
+                            answer.deliveries()
+                                    .forEach(
+                                            each -> receipts.add(queue.onDelivery(each, askedAt, wanted.hideMillis())));
                         }
                     },
                     () -> settle(receipts));
@@ -210,11 +231,17 @@ final class SqsWorkload implements Workload {
                         receipts.forEach(each -> onAnswers.add(queue.onSettlement(each, hideMillis)));
                         return desk.settle(
                                 queue.partition.topic(),
-                                receipts.stream().map(each -> new Settlement(each.offset, each.number, hideMillis)).toList(),
+                                receipts.stream()
+                                        .map(each -> new Settlement(each.offset, each.number, hideMillis))
+                                        .toList(),
                                 () -> SqsResult.OK);
                     },
                     (_, answer) -> IntStream.range(0, receipts.size())
-                            .forEach(place -> onAnswers.get(place).accept(answer.result(), !answer.notInFlight().contains(place))),
+                            .forEach(place -> onAnswers
+                                    .get(place)
+                                    .accept(
+                                            answer.result(),
+                                            !answer.notInFlight().contains(place))),
                     () -> settle(hideMillis > 0 ? receipts : List.of()));
         }
     }

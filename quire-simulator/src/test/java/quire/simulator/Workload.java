@@ -11,7 +11,7 @@ interface Workload {
     /** A feature adds a line here. */
     static List<Workload> all(SimulatedCluster cluster, MoveWorkload moves, UsageWorkload usage) {
         var queues = new QueueWorkload(cluster);
- return List.of(
+        return List.of(
                 moves,
                 usage,
                 new QuotaWorkload(cluster),
@@ -23,10 +23,10 @@ interface Workload {
                 new BackupWorkload(cluster),
                 new AccessWorkload(cluster),
                 queues,
- new TransactionWorkload(cluster),
+                new TransactionWorkload(cluster),
                 new CompactionWorkload(cluster),
                 new FrontEndWorkload(cluster),
- new SqsWorkload(cluster, queues));
+                new SqsWorkload(cluster, queues));
     }
 
     /** The first topics exist, and no fault has struck yet. */

@@ -1,9 +1,6 @@
 package quire.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import quire.security.AccessKey;
-import quire.security.AccessKeys;
-import quire.http.Json;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +15,10 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import quire.cli.local.LocalSecurity;
 import quire.cli.operate.OperatorCommand;
+import quire.http.Json;
 import quire.model.metadata.Tenant;
+import quire.security.AccessKey;
+import quire.security.AccessKeys;
 import quire.security.ClientLogin;
 import quire.security.DevelopmentSecrets;
 import quire.security.Pem;
@@ -38,7 +38,7 @@ public final class ClusterSecurity {
         Path authorities = folder.resolve(Secrets.AUTHORITIES);
         try {
             DevelopmentSecrets.makeCertificates(folder);
- Secrets.writePrivately(folder.resolve(Secrets.SQS_KEY), AccessKeys.newSecret());
+            Secrets.writePrivately(folder.resolve(Secrets.SQS_KEY), AccessKeys.newSecret());
             String password = OperatorCommand.add(Tenant.OPERATOR, folder.resolve(Secrets.OPERATORS));
             operator = new ClientLogin(Tenant.OPERATOR, password, authorities);
             trust = Pem.trusting(Files.readString(authorities));
@@ -74,7 +74,8 @@ public final class ClusterSecurity {
 
     public AccessKey accessKeyOf(String login) {
         try {
-            return Json.read(quire("tenant", "access-key", login, "--json").checked().getBytes(UTF_8), AccessKey.class);
+            return Json.read(
+                    quire("tenant", "access-key", login, "--json").checked().getBytes(UTF_8), AccessKey.class);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

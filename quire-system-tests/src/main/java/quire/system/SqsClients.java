@@ -1,18 +1,17 @@
 package quire.system;
 
-import quire.security.AccessKey;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Path;
 import java.net.URI;
-
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import quire.security.AccessKey;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -20,6 +19,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.sqs.SqsClient;
+
 /** Amazon's own client, pointed at one node. It tries each call once, and takes nothing from its environment. */
 public final class SqsClients {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
@@ -33,11 +33,19 @@ public final class SqsClients {
     }
 
     public static SqsClient of(String address, String tenant, Duration timeout) {
-        return build("http://" + address, new AccessKey(tenant, "unchecked"), UrlConnectionHttpClient.builder().socketTimeout(timeout));
+        return build(
+                "http://" + address,
+                new AccessKey(tenant, "unchecked"),
+                UrlConnectionHttpClient.builder().socketTimeout(timeout));
     }
 
     public static SqsClient of(String address, AccessKey key, Path authorities) {
-        return build("https://" + address, key, UrlConnectionHttpClient.builder().socketTimeout(READ_TIMEOUT).tlsTrustManagersProvider(() -> trusting(authorities)));
+        return build(
+                "https://" + address,
+                key,
+                UrlConnectionHttpClient.builder()
+                        .socketTimeout(READ_TIMEOUT)
+                        .tlsTrustManagersProvider(() -> trusting(authorities)));
     }
 
     private static SqsClient build(String endpoint, AccessKey key, UrlConnectionHttpClient.Builder http) {
@@ -45,8 +53,11 @@ public final class SqsClients {
                 .endpointOverride(URI.create(endpoint))
                 .region(Region.EU_WEST_1)
                 .defaultsMode(DefaultsMode.LEGACY)
-                .credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(key.accessKeyId(), key.secretAccessKey())))
-                .httpClientBuilder(http.connectionTimeout(CONNECT_TIMEOUT).proxyConfiguration(proxy -> proxy.useSystemPropertyValues(false).useEnvironmentVariablesValues(false)))
+                .credentialsProvider(StaticCredentialsProvider.create(
+                        AwsBasicCredentials.create(key.accessKeyId(), key.secretAccessKey())))
+                .httpClientBuilder(http.connectionTimeout(CONNECT_TIMEOUT)
+                        .proxyConfiguration(
+                                proxy -> proxy.useSystemPropertyValues(false).useEnvironmentVariablesValues(false)))
                 .overrideConfiguration(calls -> calls.retryStrategy(AwsRetryStrategy.doNotRetry()))
                 .build();
     }
@@ -55,7 +66,8 @@ public final class SqsClients {
         try (InputStream pem = Files.newInputStream(authorities)) {
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);
-            store.setCertificateEntry("authority", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+            store.setCertificateEntry(
+                    "authority", CertificateFactory.getInstance("X.509").generateCertificate(pem));
             var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             factory.init(store);
             return factory.getTrustManagers();

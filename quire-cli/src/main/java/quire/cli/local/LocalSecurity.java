@@ -1,7 +1,5 @@
 package quire.cli.local;
 
-import quire.security.AccessKeys;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,6 +11,7 @@ import quire.cli.operate.OperatorCommand;
 import quire.http.client.HttpAccess;
 import quire.model.metadata.Tenant;
 import quire.node.config.Settings;
+import quire.security.AccessKeys;
 import quire.security.ClientLogin;
 import quire.security.DevelopmentSecrets;
 import quire.security.Secrets;

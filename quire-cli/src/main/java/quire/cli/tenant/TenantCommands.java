@@ -1,7 +1,5 @@
 package quire.cli.tenant;
 
-import quire.security.AccessKey;
-
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +20,7 @@ import quire.http.ApiException;
 import quire.http.client.TenantClient;
 import quire.http.report.TenantReport;
 import quire.model.metadata.Quota;
+import quire.security.AccessKey;
 import quire.security.Verifier;
 
 @Command(
@@ -34,7 +33,7 @@ import quire.security.Verifier;
             TenantCommands.Describe.class,
             TenantCommands.Rotate.class,
             TenantCommands.Revoke.class,
- TenantCommands.ShowAccessKey.class,
+            TenantCommands.ShowAccessKey.class,
             TenantCommands.SetQuotas.class,
             TenantUsageCommand.class,
             TenantSuspensionCommands.Suspend.class,
@@ -253,7 +252,10 @@ public final class TenantCommands {
         @Override
         void run(TenantClient tenants) throws IOException {
             AccessKey key = tenants.accessKey(login);
-            output.print(key, () -> "AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s".formatted(key.accessKeyId(), key.secretAccessKey()));
+            output.print(
+                    key,
+                    () -> "AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s"
+                            .formatted(key.accessKeyId(), key.secretAccessKey()));
         }
     }
 

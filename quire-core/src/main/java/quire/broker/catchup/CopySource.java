@@ -91,7 +91,8 @@ public final class CopySource {
             Partition partition = replica.state().partition(range.partitionId());
             boolean isBehind = point.position() < request.position();
             if (partition == null || (!isBehind && partition.nextOffset() < range.to())) {
-                // Deleted since, and perhaps a later cleaned copy has its id, unless this replica just hasn't got that far.
+                // Deleted since, and perhaps a later cleaned copy has its id, unless this replica just hasn't got that
+                // far.
                 if (isBehind) {
                     remaining.add(range);
                 }

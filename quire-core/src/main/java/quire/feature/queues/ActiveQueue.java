@@ -1,9 +1,5 @@
 package quire.feature.queues;
 
-import quire.feature.tiering.bucket.Loan;
-
-import quire.feature.queues.delivery.QueueSettings;
-
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.Deliveries;
 import quire.feature.queues.delivery.Lease;
+import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.delivery.Window;
 import quire.feature.queues.state.QueueState;
 import quire.model.Headroom;
@@ -68,7 +65,7 @@ final class ActiveQueue {
         this.settingsVersion = led.node.catalog().groups().version();
         this.deliveries = new Deliveries(committed.row(), led.settingsOf(route.pieceId(), committed), led.nowMillis());
         this.verdicts = new Verdicts(this, deliveries.nextOffset());
- this.sqs = deliveries.settings().isSqs() ? new SqsQueue(this, deliveries) : null;
+        this.sqs = deliveries.settings().isSqs() ? new SqsQueue(this, deliveries) : null;
     }
 
     void attach(QueueWorker worker) {
@@ -271,10 +268,10 @@ final class ActiveQueue {
             deadLetters.buryIfDue(piece);
         }
         serveLine();
- if (sqs != null) {
- sqs.serve(piece);
-}
- writer.writeIfDue();
+        if (sqs != null) {
+            sqs.serve(piece);
+        }
+        writer.writeIfDue();
         if (isCounting() || (deliveries.needsSweeps() && hasWorkers())) {
             delayReader().readIfDue(piece);
         }
@@ -403,9 +400,9 @@ final class ActiveQueue {
         deliveries.revokeUnsent();
         account();
         writer.refuseUnwritten();
- if (sqs != null) {
- sqs.end();
-}
+        if (sqs != null) {
+            sqs.end();
+        }
         if (delayReader != null) {
             delayReader.endCount();
         }

@@ -15,7 +15,6 @@ import quire.feature.queues.state.Range;
 import quire.model.Headroom;
 import quire.model.StepFailedException;
 import quire.model.Ticks;
-import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
@@ -80,7 +79,8 @@ final class DeadLetters {
         }
         if (queue.led.nowMillis() < restsUntilMillis) {
             // A receipt can't delete a message that is in a bundle.
- if (queue.sqs == null && restsUntilMillis - queue.led.nowMillis() > (problem.isEmpty() ? Ticks.MILLIS : 0)) {
+            if (queue.sqs == null
+                    && restsUntilMillis - queue.led.nowMillis() > (problem.isEmpty() ? Ticks.MILLIS : 0)) {
                 messages.bundleIfMany(queue.isShortOfRoom());
             }
             queue.wakeIn(restsUntilMillis - queue.led.nowMillis());
@@ -200,8 +200,6 @@ final class DeadLetters {
         }
         return settled;
     }
-
-    
 
     private CompletableFuture<Void> send(
             QueueHost host, QueueHost.Postmark postmark, @Nullable BatchBytes batch, boolean isOverdue) {

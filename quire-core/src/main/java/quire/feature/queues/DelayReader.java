@@ -1,9 +1,8 @@
 package quire.feature.queues;
 
-import java.util.Objects;
-
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.DelaySweep;
@@ -109,7 +108,10 @@ final class DelayReader {
         long end = queue.visibleEnd(piece);
         QueueHost host = node.host;
         Topic topic = node.catalog().topicOfPartition(queue.route.partitionId());
-        if (host == null || (queue.sqs != null && node.sqsHost == null) || topic == null || nowMillis < restsUntilMillis) {
+        if (host == null
+                || (queue.sqs != null && node.sqsHost == null)
+                || topic == null
+                || nowMillis < restsUntilMillis) {
             queue.wakeIn(Math.max(0, restsUntilMillis - nowMillis));
             return;
         }
@@ -145,8 +147,8 @@ final class DelayReader {
         List<BatchBytes> visible =
                 batches.stream().takeWhile(batch -> batch.baseOffset() < end).toList();
         Timestamps timestamps = queue.sqs == null
-   ? host.timestampsOf(queue.tenant, queue.route.partitionId(), visible, from)
-   : Objects.requireNonNull(node.sqsHost).dueTimesOf(queue.tenant, visible, from);
+                ? host.timestampsOf(queue.tenant, queue.route.partitionId(), visible, from)
+                : Objects.requireNonNull(node.sqsHost).dueTimesOf(queue.tenant, visible, from);
         if (visible.isEmpty()) {
             timestamps.reach(end);
         }

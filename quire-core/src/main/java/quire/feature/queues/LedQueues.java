@@ -1,7 +1,5 @@
 package quire.feature.queues;
 
-import quire.model.metadata.Topic;
-
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -23,6 +21,7 @@ import quire.model.PieceIds;
 import quire.model.entry.Payload;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Route;
+import quire.model.metadata.Topic;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
 import quire.spi.PieceView;
@@ -99,7 +98,8 @@ final class LedQueues {
     }
 
     QueueSettings settingsOf(long pieceId, QueueState queue) {
-        if (node.catalog().topicOfPartition(pieceId) instanceof Topic topic && SqsTopics.ownsRow(topic, queue.group())) {
+        if (node.catalog().topicOfPartition(pieceId) instanceof Topic topic
+                && SqsTopics.ownsRow(topic, queue.group())) {
             return SqsTopics.settingsOf(topic, node.catalog(), mayHaveDelayedMessages(pieceId, queue));
         }
         Map<String, String> values = node.catalog().groups().of(queue.group()).values();
@@ -117,7 +117,8 @@ final class LedQueues {
         if (!serves(route)) {
             return QueueResult.NOT_LEADER;
         }
-        if (committed().find(route.pieceId(), worker.group) instanceof QueueState state && !settingsOf(route.pieceId(), state).isSqs()) {
+        if (committed().find(route.pieceId(), worker.group) instanceof QueueState state
+                && !settingsOf(route.pieceId(), state).isSqs()) {
             activate(route, state).attach(worker);
             return QueueResult.OK;
         }
@@ -157,7 +158,8 @@ final class LedQueues {
     }
 
     private boolean hasNoLocks(long pieceId) {
-        return queuesOf(pieceId).stream().allMatch(queue -> (queue.sqs != null || queue.isDrained()) && !queue.isBurying())
+        return queuesOf(pieceId).stream()
+                        .allMatch(queue -> (queue.sqs != null || queue.isDrained()) && !queue.isBurying())
                 && !(pieceId == Drains.WHOLE_JOURNAL && node.localMoves.involves(this));
     }
 

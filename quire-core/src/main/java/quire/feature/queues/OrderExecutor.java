@@ -45,11 +45,13 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
         }
         if (SqsTopics.ownsRow(topic, group)) {
             // A share group that has the name of an SQS queue must not touch that queue's row.
-            return completedFuture(QueueStatus.bare(order.partitionId(), switch (order.verb()) {
-                case DROP -> QueueResult.OK;
-                case DESCRIBE, DESCRIBE_WITH_AGE, REDRIVE -> QueueResult.NO_QUEUE;
-                case START, START_AT_TIME, RESET, ENROL -> QueueResult.TOO_MANY;
-            }));
+            return completedFuture(QueueStatus.bare(
+                    order.partitionId(),
+                    switch (order.verb()) {
+                        case DROP -> QueueResult.OK;
+                        case DESCRIBE, DESCRIBE_WITH_AGE, REDRIVE -> QueueResult.NO_QUEUE;
+                        case START, START_AT_TIME, RESET, ENROL -> QueueResult.TOO_MANY;
+                    }));
         }
         return switch (order.verb()) {
             case DESCRIBE -> describe(route);

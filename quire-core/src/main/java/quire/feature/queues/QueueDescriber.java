@@ -1,7 +1,5 @@
 package quire.feature.queues;
 
-import quire.feature.queues.delivery.Visibility;
-
 import static quire.model.WatchedFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.Deliveries;
+import quire.feature.queues.delivery.Visibility;
 import quire.feature.queues.state.QueueState;
 import quire.feature.queues.state.Stretch;
 import quire.model.metadata.Route;
@@ -55,13 +54,14 @@ record QueueDescriber(LedQueues led, String group, Route route) {
 
     private QueueStatus statusOf(QueueState state, Deliveries queue, PieceView piece) {
         long unread = unread(queue, piece);
- long hidden = queue.settings().isSqs() ? new Visibility(queue).hiddenCount() : 0;
+        long hidden = queue.settings().isSqs() ? new Visibility(queue).hiddenCount() : 0;
         return new QueueStatus(
                 route.partitionId(),
                 QueueResult.OK,
                 queue.startOffset(),
                 queue.readyCount() + queue.parked().revivedCount(queue.settings()) + unread,
-                queue.lockedCount() + hidden, queue.waitingCount() - hidden + queue.delays().count() - dueInStretches(queue),
+                queue.lockedCount() + hidden,
+                queue.waitingCount() - hidden + queue.delays().count() - dueInStretches(queue),
                 queue.dying().count(),
                 state.totals(),
                 0,

@@ -1,7 +1,5 @@
 package quire.feature.queues;
 
-import quire.model.entry.Aborts;
-
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.model.StepFailedException;
 import quire.model.WatchedFuture;
+import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Route;
@@ -30,10 +29,10 @@ final class QueueNode {
     final Errands sweeps = new Errands();
     final Errands burials = new Errands();
     final Errands bucketReads = new Errands();
- final Errands receives = new Errands();
+    final Errands receives = new Errands();
 
     volatile @Nullable QueueHost host;
- volatile @Nullable SqsHost sqsHost;
+    volatile @Nullable SqsHost sqsHost;
 
     QueueNode(NodeContext context, WorkerIsolation isolation) {
         this.isolation = isolation;
@@ -88,7 +87,8 @@ final class QueueNode {
 
     /** The aborted transactions among some batches that have just been read. It completes like a read. */
     CompletableFuture<Aborts> abortsAmong(List<BatchBytes> batches, Topic topic, Route route, long from) {
-        List<BatchBytes> transactional = batches.stream().filter(BatchBytes::isTransactional).toList();
+        List<BatchBytes> transactional =
+                batches.stream().filter(BatchBytes::isTransactional).toList();
         return transactional.isEmpty()
                 ? WatchedFuture.completedFuture(Aborts.NONE)
                 : onEngine(context.partitions().findAborts(topic, route, transactional, from));

@@ -1,18 +1,17 @@
 package quire.feature.queues;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-
 import java.util.ArrayList;
-import quire.model.entry.BatchBytes;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import quire.spi.PieceView;
-import quire.model.StepFailedException;
 import java.util.function.Supplier;
-import quire.model.metadata.Topic;
+import quire.model.StepFailedException;
 import quire.model.WatchedFuture;
+import quire.model.entry.BatchBytes;
+import quire.model.metadata.Topic;
+import quire.spi.PieceView;
 
 /** Reads the messages at some offsets of an SQS queue, or as many of the first as one round may take. */
 final class ReceiveRead {
@@ -69,7 +68,8 @@ final class ReceiveRead {
         }
         long first = wanted.getLong(0);
         return node.onEngine(node.context.partitions().read(topic, queue.route, first, bytesFrom(first)))
-                .thenCompose(batches -> findIn(batches, topic, host, parser).thenAccept(found -> take(found, batches, host)))
+                .thenCompose(
+                        batches -> findIn(batches, topic, host, parser).thenAccept(found -> take(found, batches, host)))
                 .thenCompose(_ -> readOn());
     }
 
@@ -86,18 +86,21 @@ final class ReceiveRead {
         return (int) bytes;
     }
 
-    private CompletableFuture<SqsHost.Found> findIn(List<BatchBytes> read, Topic topic, QueueHost host, SqsHost parser) {
+    private CompletableFuture<SqsHost.Found> findIn(
+            List<BatchBytes> read, Topic topic, QueueHost host, SqsHost parser) {
         long last = wanted.getLong(wanted.size() - 1);
         if (read.isEmpty()) {
             throw new StepFailedException("offset " + wanted.getLong(0) + " has just been removed");
         }
         // Later ones may belong to an open transaction.
-        List<BatchBytes> batches = read.stream().takeWhile(batch -> batch.baseOffset() <= last).toList();
+        List<BatchBytes> batches =
+                read.stream().takeWhile(batch -> batch.baseOffset() <= last).toList();
         if (batches.isEmpty()) {
             return WatchedFuture.completedFuture(new SqsHost.Found(List.of(), last + 1));
         }
         return node.abortsAmong(batches, topic, queue.route, wanted.getLong(0)).thenCompose(aborts -> {
-            Supplier<SqsHost.Found> find = () -> parser.find(queue.tenant, batches, wanted, aborts, ROUND_BYTES - foundBytes);
+            Supplier<SqsHost.Found> find =
+                    () -> parser.find(queue.tenant, batches, wanted, aborts, ROUND_BYTES - foundBytes);
             return parser.areQuickToParse(batches) ? WatchedFuture.completedFuture(find.get()) : node.parse(host, find);
         });
     }

@@ -1,9 +1,9 @@
 package quire.feature.queues;
 
-import java.util.LinkedHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import quire.model.metadata.Member;
+import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import quire.model.metadata.Member;
 
 /** Tells other nodes' requests from the repeats that a network may make of them. */
 final class RecentCalls {

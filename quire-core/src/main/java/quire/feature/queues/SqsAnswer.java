@@ -1,8 +1,8 @@
 package quire.feature.queues;
 
+import java.util.List;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
-import java.util.List;
 
 /**
  * What a leader says to a request about an SQS queue. The parts that the request didn't ask for are empty.

@@ -2,18 +2,18 @@ package quire.feature.queues;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.HashMap;
-import quire.model.metadata.JournalRow;
 import java.util.List;
 import java.util.Map;
-import quire.spi.NodeContext;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import quire.spi.PeerCalls;
-import quire.model.metadata.Route;
 import quire.model.Ticks;
+import quire.model.metadata.JournalRow;
+import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
+import quire.spi.NodeContext;
+import quire.spi.PeerCalls;
 
 /** Takes this node's SQS requests to their queues' leaders, and tries again after a refusal, a change of leader or a long silence. */
 final class SqsCalls {
@@ -80,7 +80,10 @@ final class SqsCalls {
             List<Settlement> settlements = deliveries.stream()
                     .map(each -> new Settlement(each.offset(), each.number(), Settlement.GIVE_BACK))
                     .toList();
-            node.network().send(leader.node, new SqsMessage.Settle(envelope(node.calls().nextId(), topic, leader), settlements));
+            node.network()
+                    .send(
+                            leader.node,
+                            new SqsMessage.Settle(envelope(node.calls().nextId(), topic, leader), settlements));
         }
     }
 
@@ -93,7 +96,8 @@ final class SqsCalls {
     }
 
     private SqsMessage.Envelope envelope(long id, Topic topic, Leader leader) {
-        return new SqsMessage.Envelope(id, topic.partitionId(0), leader.epoch, node.cluster().version());
+        return new SqsMessage.Envelope(
+                id, topic.partitionId(0), leader.epoch, node.cluster().version());
     }
 
     void tick() {
@@ -140,7 +144,8 @@ final class SqsCalls {
                 take(SqsAnswer.of(admission));
             } else if (leader.equals(Leader.OF_DELETED_TOPIC)) {
                 finish(SqsAnswer.of(SqsResult.NO_QUEUE));
-            } else if (leader.node == JournalRow.NOBODY || !node.cluster().versions().allows(SqsMessage.FIRST_VERSION)) {
+            } else if (leader.node == JournalRow.NOBODY
+                    || !node.cluster().versions().allows(SqsMessage.FIRST_VERSION)) {
                 take(SqsAnswer.of(SqsResult.UNAVAILABLE));
             } else if (kind.weight == 0) {
                 new Attempt(this, leader, null).send();
@@ -212,7 +217,8 @@ final class SqsCalls {
                 return;
             }
             Leader now = leaderOf(operation.topic);
-            if ((now.node != leader.node && ++ticksSinceHandover >= HANDOVER_TICKS) || tick - sentTick >= SILENCE_TICKS) {
+            if ((now.node != leader.node && ++ticksSinceHandover >= HANDOVER_TICKS)
+                    || tick - sentTick >= SILENCE_TICKS) {
                 stopAwaiting();
                 // Only the end of its epoch makes sure that it can't arrive after the next try.
                 if (operation.kind.isHarmfulIfLate && now.epoch == leader.epoch) {

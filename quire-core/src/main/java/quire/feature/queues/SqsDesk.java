@@ -1,9 +1,9 @@
 package quire.feature.queues;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
-import quire.spi.NodeService;
+import java.util.concurrent.CompletableFuture;
 import quire.model.metadata.Topic;
+import quire.spi.NodeService;
 
 /**
  * What the front end may ask about SQS queues, wherever they are led. Any thread may call it. A request is held for up to ten seconds

@@ -1,12 +1,12 @@
 package quire.feature.queues;
 
-import quire.model.entry.BatchBytes;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.List;
-import quire.model.metadata.Member;
 import quire.feature.queues.state.QueueEntry;
 import quire.feature.queues.state.QueueState;
+import quire.model.entry.BatchBytes;
+import quire.model.metadata.Member;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 
@@ -74,13 +74,16 @@ final class SqsExecutor {
         } else if (led.committed().find(route.pieceId(), topic.name()) instanceof QueueState row) {
             serve(from, request, led.activate(route, row), reply);
         } else if (mayStartRow) {
-            var _ = start(led, route, topic.name(), FIRST_TICKET, 0).thenAcceptAsync(result -> {
-                if (result == SqsResult.OK) {
-                    execute(from, request, reply, false);
-                } else {
-                    reply.accept(SqsAnswer.of(result));
-                }
-            }, node.context.engine());
+            var _ = start(led, route, topic.name(), FIRST_TICKET, 0)
+                    .thenAcceptAsync(
+                            result -> {
+                                if (result == SqsResult.OK) {
+                                    execute(from, request, reply, false);
+                                } else {
+                                    reply.accept(SqsAnswer.of(result));
+                                }
+                            },
+                            node.context.engine());
         } else {
             reply.accept(SqsAnswer.of(SqsResult.UNAVAILABLE));
         }
@@ -94,9 +97,11 @@ final class SqsExecutor {
                 .thenAccept(outcome -> reply.accept(SqsAnswer.of(SqsResult.of(outcome))));
     }
 
-    private static CompletableFuture<SqsResult> start(LedQueues led, Route route, String name, long ticket, long offset) {
+    private static CompletableFuture<SqsResult> start(
+            LedQueues led, Route route, String name, long ticket, long offset) {
         return new OrderExecutor(led, name, ticket)
-                .appendRow(route, new QueueEntry.StartQueue(route.pieceId(), name, ticket, offset, ticket > FIRST_TICKET))
+                .appendRow(
+                        route, new QueueEntry.StartQueue(route.pieceId(), name, ticket, offset, ticket > FIRST_TICKET))
                 .thenApply(status -> SqsResult.of(status.result()));
     }
 
@@ -122,11 +127,14 @@ final class SqsExecutor {
     private static void count(ActiveQueue queue, Consumer<SqsAnswer> reply) {
         var _ = new QueueDescriber(queue.led, queue.group, queue.route)
                 .describe(COUNTING_MILLIS)
-                .thenCombine(queue.led.log().confirm(), (status, leads) -> new SqsAnswer(
-                        leads ? SqsResult.of(status.result()) : SqsResult.UNAVAILABLE,
-                        List.of(),
-                        List.of(),
-                        new SqsAnswer.Counts(status.waiting(), status.inFlight() + status.dying(), status.delayed())))
+                .thenCombine(
+                        queue.led.log().confirm(),
+                        (status, leads) -> new SqsAnswer(
+                                leads ? SqsResult.of(status.result()) : SqsResult.UNAVAILABLE,
+                                List.of(),
+                                List.of(),
+                                new SqsAnswer.Counts(
+                                        status.waiting(), status.inFlight() + status.dying(), status.delayed())))
                 .thenAccept(reply);
     }
 }

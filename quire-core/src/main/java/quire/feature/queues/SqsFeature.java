@@ -1,7 +1,7 @@
 package quire.feature.queues;
 
-import quire.spi.Feature;
 import java.util.List;
+import quire.spi.Feature;
 import quire.spi.MessageFamily;
 import quire.spi.NodeContext;
 import quire.spi.NodeService;

@@ -1,11 +1,10 @@
 package quire.feature.queues;
 
 import it.unimi.dsi.fastutil.longs.LongList;
-
-import quire.model.entry.Aborts;
-import quire.model.entry.BatchBytes;
 import java.util.List;
 import quire.feature.queues.delivery.Timestamps;
+import quire.model.entry.Aborts;
+import quire.model.entry.BatchBytes;
 
 /** What SQS queues need of the front end, beyond a {@link QueueHost}. */
 public interface SqsHost {

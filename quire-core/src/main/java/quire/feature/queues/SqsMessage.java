@@ -1,12 +1,12 @@
 package quire.feature.queues;
 
-import quire.model.codec.ByteReader;
-import quire.model.codec.ByteWriter;
 import java.util.List;
 import quire.model.Message;
-import quire.spi.MessageFamily;
 import quire.model.PeerReply;
+import quire.model.codec.ByteReader;
+import quire.model.codec.ByteWriter;
 import quire.model.codec.Since;
+import quire.spi.MessageFamily;
 
 /** Between the node that an SQS client has asked and its queue's leader. */
 public sealed interface SqsMessage extends Message {
@@ -81,18 +81,38 @@ public sealed interface SqsMessage extends Message {
     record Wake(long partitionId) implements SqsMessage {}
 
     MessageFamily<SqsMessage> FAMILY = new MessageFamily<>(SqsMessage.class, 192, 199)
-            .add(192, Send.class,
+            .add(
+                    192,
+                    Send.class,
                     (m, out) -> out.struct(m.envelope(), Envelope::write).bytes(m.batch()),
                     in -> new Send(in.struct(Envelope::read), in.bytes()))
-            .add(193, Receive.class,
-                    (m, out) -> out.struct(m.envelope(), Envelope::write).int32(m.most()).int32(m.maxBytes()).int32(m.hideMillis()).bool(m.watches()),
+            .add(
+                    193,
+                    Receive.class,
+                    (m, out) -> out.struct(m.envelope(), Envelope::write)
+                            .int32(m.most())
+                            .int32(m.maxBytes())
+                            .int32(m.hideMillis())
+                            .bool(m.watches()),
                     in -> new Receive(in.struct(Envelope::read), in.int32(), in.int32(), in.int32(), in.bool()))
-            .add(194, Settle.class,
+            .add(
+                    194,
+                    Settle.class,
                     (m, out) -> out.struct(m.envelope(), Envelope::write).structs(m.settlements(), Settlement::write),
                     in -> new Settle(in.struct(Envelope::read), in.structs(Settlement::read)))
-            .add(195, Count.class, (m, out) -> out.struct(m.envelope(), Envelope::write), in -> new Count(in.struct(Envelope::read)))
-            .add(196, Purge.class, (m, out) -> out.struct(m.envelope(), Envelope::write), in -> new Purge(in.struct(Envelope::read)))
-            .add(197, Reply.class,
+            .add(
+                    195,
+                    Count.class,
+                    (m, out) -> out.struct(m.envelope(), Envelope::write),
+                    in -> new Count(in.struct(Envelope::read)))
+            .add(
+                    196,
+                    Purge.class,
+                    (m, out) -> out.struct(m.envelope(), Envelope::write),
+                    in -> new Purge(in.struct(Envelope::read)))
+            .add(
+                    197,
+                    Reply.class,
                     (m, out) -> out.int64(m.id()).struct(m.answer(), SqsAnswer::write),
                     in -> new Reply(in.int64(), in.struct(SqsAnswer::read)))
             .add(198, Wake.class, (m, out) -> out.int64(m.partitionId()), in -> new Wake(in.int64()));

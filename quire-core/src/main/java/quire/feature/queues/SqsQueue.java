@@ -1,19 +1,18 @@
 package quire.feature.queues;
 
 import it.unimi.dsi.fastutil.longs.LongList;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import quire.feature.queues.delivery.Deliveries;
-import quire.model.Headroom;
-import java.util.List;
-import java.util.Map;
-import quire.spi.PieceView;
-import java.util.TreeMap;
 import quire.feature.queues.delivery.Visibility;
+import quire.model.Headroom;
 import quire.model.WatchedFuture;
+import quire.spi.PieceView;
 
 /**
  * The part of an {@link ActiveQueue} that serves SQS's requests. It works in rounds: one read finds messages for all the receives that
@@ -33,7 +32,8 @@ final class SqsQueue {
     private static final int MESSAGES_PER_ROUND = 256;
     private static final int MAX_UNCOMMITTED_BYTES = 4 << 20;
 
-    private record Receive(SqsMessage.Receive request, Consumer<SqsAnswer> reply, long sinceMillis, boolean hasSeenSweep) {}
+    private record Receive(
+            SqsMessage.Receive request, Consumer<SqsAnswer> reply, long sinceMillis, boolean hasSeenSweep) {}
 
     private final ActiveQueue queue;
     private final Visibility visibility;
@@ -103,7 +103,9 @@ final class SqsQueue {
             beginRound(piece);
         }
         if (!watches.isEmpty()
-                && visibility.availableCount(queue.room(), queue.window(piece), piece.piece().gaps()) > demand()) {
+                && visibility.availableCount(
+                                queue.room(), queue.window(piece), piece.piece().gaps())
+                        > demand()) {
             wakeWatchers();
         }
         if (!waiting.isEmpty()) {
@@ -123,7 +125,11 @@ final class SqsQueue {
 
     private void beginRound(PieceView piece) {
         LongList offsets = visibility.next(
-                Math.min(demand(), MESSAGES_PER_ROUND), queue.room(), queue.window(piece), piece.piece().gaps(), nowMillis());
+                Math.min(demand(), MESSAGES_PER_ROUND),
+                queue.room(),
+                queue.window(piece),
+                piece.piece().gaps(),
+                nowMillis());
         if (offsets.isEmpty()) {
             takeWaiting().forEach(this::answerEmpty);
         } else if (queue.led.log().headroom() == Headroom.EXHAUSTED) {
@@ -148,8 +154,11 @@ final class SqsQueue {
                 }
             });
         } else {
-            var _ = queue.led.log().confirm().thenAccept(leads ->
-                    receive.reply.accept(SqsAnswer.of(leads ? SqsResult.OK : SqsResult.UNAVAILABLE)));
+            var _ = queue.led
+                    .log()
+                    .confirm()
+                    .thenAccept(
+                            leads -> receive.reply.accept(SqsAnswer.of(leads ? SqsResult.OK : SqsResult.UNAVAILABLE)));
         }
     }
 
@@ -173,7 +182,8 @@ final class SqsQueue {
         while (!waiting.isEmpty() && !due.isEmpty()) {
             List<SqsAnswer.Delivery> deliveries = hideSome(due, waiting.getFirst().request);
             if (!deliveries.isEmpty()) {
-                sendOnceHidden(new SqsAnswer(SqsResult.OK, deliveries, List.of(), SqsAnswer.Counts.NONE), waiting.remove());
+                sendOnceHidden(
+                        new SqsAnswer(SqsResult.OK, deliveries, List.of(), SqsAnswer.Counts.NONE), waiting.remove());
             }
         }
         queue.stir();

@@ -1,7 +1,7 @@
 package quire.feature.queues;
 
-import quire.model.codec.Coded;
 import quire.model.Outcome;
+import quire.model.codec.Coded;
 
 /** How a request about an SQS queue ended. */
 public enum SqsResult implements Coded {

@@ -1,11 +1,11 @@
 package quire.feature.queues;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import quire.spi.Inbox;
-import java.util.List;
-import quire.model.metadata.Topic;
 import quire.model.WatchedFuture;
+import quire.model.metadata.Topic;
+import quire.spi.Inbox;
 
 /** A node's two parts in SQS queues: it asks their leaders for its own clients, and it answers for the queues that it leads. */
 final class SqsService implements SqsDesk {

@@ -1,7 +1,7 @@
 package quire.feature.queues;
 
-import quire.model.metadata.Catalog;
 import quire.feature.queues.delivery.QueueSettings;
+import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
 
 /** An SQS queue is a topic of one partition with these settings. Its row in that partition has the topic's name for a group. */

@@ -1,20 +1,20 @@
 package quire.feature.queues;
 
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import quire.spi.NodeContext;
-import org.jspecify.annotations.Nullable;
-import quire.model.metadata.Routing;
 import java.util.SequencedSet;
-import quire.model.metadata.Topic;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quire.model.WatchedFuture;
+import quire.model.metadata.Routing;
+import quire.model.metadata.Topic;
+import quire.spi.NodeContext;
 
 /**
  * The receives of this node's SQS clients. A long poll that finds nothing waits here, and not at the leader, so nothing is hidden for a

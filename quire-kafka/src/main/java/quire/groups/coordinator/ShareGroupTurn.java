@@ -60,7 +60,7 @@ public final class ShareGroupTurn {
     private static final Logger LOG = LoggerFactory.getLogger(ShareGroupTurn.class);
     private static final String TOO_MANY = "A partition can have " + QueueBudget.MAX_GROUPS_PER_PARTITION
             + " share groups, and a tenant's queues have limited room. Delete groups that are no longer used."
- + " Nor can a group read an SQS queue that has the group's own name.";
+            + " Nor can a group read an SQS queue that has the group's own name.";
 
     /** With the shard's epoch, it makes tickets rise across coordinators. */
     private static final AtomicLong TICKETS = new AtomicLong();

@@ -1,7 +1,5 @@
 package quire.kafka.net;
 
-import java.util.function.Consumer;
-
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -26,6 +24,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -112,7 +111,8 @@ public final class ClientPort {
      * @param http takes the connections that turn out to speak HTTP
      * @param tls null to serve in the clear
      */
-    public void open(ClientSession.Reception reception, Consumer<HttpSocket> http, @Nullable Tls tls) throws IOException {
+    public void open(ClientSession.Reception reception, Consumer<HttpSocket> http, @Nullable Tls tls)
+            throws IOException {
         var service = new GuardedPort.Service() {
             @Override
             public boolean isOpen() {
@@ -134,7 +134,7 @@ public final class ClientPort {
                     boolean standsIn = call.proxyPort() instanceof Integer dialled
                             && config.frontDoor().meantAnotherThan(nodeId, dialled);
                     channel.pipeline().addLast(new HttpSwitch(http));
- loop.serve(
+                    loop.serve(
                             new ClientSocket(channel, call.from(), standsIn, () -> new SocketCancellation(channel)),
                             reception.receive(channel));
                 } else {

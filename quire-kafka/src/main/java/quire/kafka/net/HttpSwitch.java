@@ -1,11 +1,12 @@
 package quire.kafka.net;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.util.function.Consumer;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Looks at a connection's first bytes, and takes it from its {@link Connection} if they are HTTP's. As the length of a Kafka request,

@@ -1,7 +1,5 @@
 package quire.http.client;
 
-import quire.security.AccessKey;
-
 import static quire.http.client.ApiClient.escape;
 
 import java.io.IOException;
@@ -13,6 +11,7 @@ import quire.http.Json;
 import quire.http.report.HourlyReport;
 import quire.http.report.TenantReport;
 import quire.http.report.UsageReport;
+import quire.security.AccessKey;
 import quire.security.Verifier;
 
 /** Asks one node's HTTP port about tenants. Calls fail as {@link ApiClient}'s do. */

@@ -1,9 +1,5 @@
 package quire.http.console;
 
-import quire.security.AccessKeys;
-import quire.model.metadata.Login;
-import quire.security.Tls;
-
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +18,9 @@ import quire.http.report.HourlyReport;
 import quire.http.report.TenantReport;
 import quire.kafka.Caller;
 import quire.kafka.quota.RecentRefusals;
+import quire.model.metadata.Login;
+import quire.security.AccessKeys;
+import quire.security.Tls;
 
 /** What a tenant may know of itself, and an operator of any. Calls block. */
 public record AccountRoutes(NodeView node, UsageRoutes usage) {
@@ -84,12 +83,19 @@ public record AccountRoutes(NodeView node, UsageRoutes usage) {
         String name = request.text("name");
         Caller caller = request.pass().caller();
         if (!(node.tls() instanceof Tls tls)) {
-            throw new ApiException(ApiException.CONFLICT, "authentication is off, so use the tenant's name as the key's id, and any secret");
+            throw new ApiException(
+                    ApiException.CONFLICT,
+                    "authentication is off, so use the tenant's name as the key's id, and any secret");
         }
         Login login = node.syncedCatalog().tenants().login(name);
         boolean isOwner = caller.mayDoAnything() && Login.tenantOf(name).equals(caller.tenant());
-        if (caller.isRevoked() || !caller.isCurrent() || !(caller.isUnrestricted() || isOwner || name.equals(request.pass().name()))) {
-            throw new ApiException(ApiException.FORBIDDEN, "a login's key is only for that login, its tenant's owners and operators");
+        if (caller.isRevoked()
+                || !caller.isCurrent()
+                || !(caller.isUnrestricted()
+                        || isOwner
+                        || name.equals(request.pass().name()))) {
+            throw new ApiException(
+                    ApiException.FORBIDDEN, "a login's key is only for that login, its tenant's owners and operators");
         }
         if (login == null) {
             throw new ApiException(ApiException.NOT_FOUND, "no tenant has the login " + name);

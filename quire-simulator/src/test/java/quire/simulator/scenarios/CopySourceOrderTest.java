@@ -1,8 +1,5 @@
 package quire.simulator.scenarios;
 
-import quire.protocol.CopyMessage;
-import quire.model.OffsetRange;
-
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import quire.model.OffsetRange;
 import quire.model.metadata.JournalRequest;
 import quire.model.metadata.JournalRow;
 import quire.protocol.ControlMessage.AboutJournal;
+import quire.protocol.CopyMessage;
 import quire.protocol.CopyMessage.WantBatches;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
@@ -54,9 +53,12 @@ class CopySourceOrderTest {
         var wanted = List.of(new OffsetRange(orders.id(), 7, 9));
 
         for (long position : List.of(1L, Long.MAX_VALUE)) {
-            orders.leader().broker().receive(
-                    requireNonNull(orders.row().memberOn(orders.followers().getFirst().id())),
-                    new WantBatches(orders.journal(), 0, position, 1, position, wanted));
+            orders.leader()
+                    .broker()
+                    .receive(
+                            requireNonNull(orders.row()
+                                    .memberOn(orders.followers().getFirst().id())),
+                            new WantBatches(orders.journal(), 0, position, 1, position, wanted));
             cluster.runFor(ofSeconds(1));
         }
 

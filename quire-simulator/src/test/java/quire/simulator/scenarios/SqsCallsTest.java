@@ -1,49 +1,53 @@
 package quire.simulator.scenarios;
 
-import quire.model.metadata.NodeInfo;
-
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import quire.model.metadata.AdminCommand;
+
 import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import quire.broker.Host;
-import quire.model.metadata.JournalKind;
 import java.util.List;
-import quire.model.metadata.Login;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import quire.broker.Host;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueMessage;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueService;
 import quire.feature.queues.Settlement;
-import quire.simulator.SimulatedNetwork;
-import quire.simulator.SimulatedNode;
-import quire.simulator.SimulatedPartition;
-import quire.simulator.SimulatedSqsHost;
 import quire.feature.queues.SqsAnswer;
 import quire.feature.queues.SqsDesk;
 import quire.feature.queues.SqsMessage;
 import quire.feature.queues.SqsResult;
 import quire.feature.queues.SqsTopics;
+import quire.model.metadata.AdminCommand;
+import quire.model.metadata.Login;
+import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.TenantCommand;
-import org.junit.jupiter.api.Test;
+import quire.simulator.SimulatedNetwork;
+import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
+import quire.simulator.SimulatedSqsHost;
 
-import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
 /** Requests about an SQS queue that are late, repeated or asked of a node that is behind. */
 class SqsCallsTest extends QueueStory {
     private static final SqsDesk.Client PRESENT = () -> SqsResult.OK;
     private static final int HOUR_MILLIS = 3_600_000;
 
-    private final SimulatedPartition queue = cluster.createTopic("acme.q", 1, Map.of(SqsTopics.TYPE, SqsTopics.STANDARD)).getFirst();
+    private final SimulatedPartition queue = cluster.createTopic(
+                    "acme.q", 1, Map.of(SqsTopics.TYPE, SqsTopics.STANDARD))
+            .getFirst();
     private final SimulatedNode asked;
 
     SqsCallsTest() {
         queue.fill(1);
         cluster.awaitPreferredLeaders();
-        asked = queue.followers().stream().filter(node -> node != cluster.activeController()).findFirst().orElseThrow();
+        asked = queue.followers().stream()
+                .filter(node -> node != cluster.activeController())
+                .findFirst()
+                .orElseThrow();
         for (SimulatedNode node : cluster.nodes()) {
             node.broker().service(QueueDesk.class).attach(new Host());
             deskOf(node).attach(new SimulatedSqsHost(cluster));
@@ -56,13 +60,17 @@ class SqsCallsTest extends QueueStory {
     }
 
     private CompletableFuture<SqsAnswer> poll(SimulatedNode via, int waitMillis) {
-        return deskOf(via).receive(queue.topic(), new SqsDesk.Wanted(10, 1000, HOUR_MILLIS, waitMillis), PRESENT).answer();
+        return deskOf(via)
+                .receive(queue.topic(), new SqsDesk.Wanted(10, 1000, HOUR_MILLIS, waitMillis), PRESENT)
+                .answer();
     }
 
     /** Each as its offset and its count of deliveries. */
     private static List<String> namesIn(SqsAnswer answer) {
         assertThat(answer.result()).isEqualTo(SqsResult.OK);
-        return answer.deliveries().stream().map(each -> each.offset() + "#" + each.number()).toList();
+        return answer.deliveries().stream()
+                .map(each -> each.offset() + "#" + each.number())
+                .toList();
     }
 
     private List<String> receive() {
@@ -98,7 +106,8 @@ class SqsCallsTest extends QueueStory {
     void aPurgeThatIsHeldUpIsNotConfirmedByAnotherTry() {
         holdFirst(SqsMessage.Purge.class);
 
-        assertThat(cluster.await(deskOf(asked).purge(queue.topic(), PRESENT)).result()).isEqualTo(SqsResult.UNAVAILABLE);
+        assertThat(cluster.await(deskOf(asked).purge(queue.topic(), PRESENT)).result())
+                .isEqualTo(SqsResult.UNAVAILABLE);
     }
 
     @Test
@@ -132,14 +141,18 @@ class SqsCallsTest extends QueueStory {
 
     @Test
     void aNodeThatHasNotHeardOfARevocationServesNothing() {
-        cluster.administer(new TenantCommand.Create(new Tenant("acme", List.of(new Login("acme", "verifier")), Map.of()), 1));
+        cluster.administer(
+                new TenantCommand.Create(new Tenant("acme", List.of(new Login("acme", "verifier")), Map.of()), 1));
         cluster.runFor(ofSeconds(1));
         SimulatedNetwork.Hold news = cluster.network().holdMetadataFor(asked);
         cluster.administer(new TenantCommand.Revoke("acme"));
         cluster.await(queue.leader().broker().sync());
-        SqsDesk.Client client = () -> asked.broker().cluster().catalog().tenants().login("acme") == null ? SqsResult.DENIED : SqsResult.OK;
+        SqsDesk.Client client = () ->
+                asked.broker().cluster().catalog().tenants().login("acme") == null ? SqsResult.DENIED : SqsResult.OK;
 
-        CompletableFuture<SqsAnswer> answer = deskOf(asked).receive(queue.topic(), new SqsDesk.Wanted(1, 1, 0, 0), client).answer();
+        CompletableFuture<SqsAnswer> answer = deskOf(asked)
+                .receive(queue.topic(), new SqsDesk.Wanted(1, 1, 0, 0), client)
+                .answer();
         cluster.runFor(ofMillis(500));
         news.deliver();
 
@@ -176,9 +189,12 @@ class SqsCallsTest extends QueueStory {
 
     @Test
     void aMessageThatIsDeletedWhileItAwaitsItsDeadLetterDoesNotComeBack() {
-        SimulatedPartition dead = cluster.createTopic("acme.dead", 1, Map.of(SqsTopics.TYPE, SqsTopics.STANDARD)).getFirst();
+        SimulatedPartition dead = cluster.createTopic("acme.dead", 1, Map.of(SqsTopics.TYPE, SqsTopics.STANDARD))
+                .getFirst();
         cluster.administer(new AdminCommand.ConfigureTopic(
-                queue.topic().number(), Map.of(SqsTopics.DEAD_LETTER_TOPIC, "acme.dead", SqsTopics.MAX_RECEIVES, "1"), List.of()));
+                queue.topic().number(),
+                Map.of(SqsTopics.DEAD_LETTER_TOPIC, "acme.dead", SqsTopics.MAX_RECEIVES, "1"),
+                List.of()));
         cluster.network().hold(sent -> sent.message() instanceof QueueMessage.AppendLetters);
         assertThat(receive()).hasSize(1);
         cluster.await(hide(0));
@@ -204,7 +220,13 @@ class SqsCallsTest extends QueueStory {
 
         assertThat(namesIn(answer.join())).isEmpty();
         assertThat(sent).hasExactlyElementsOfTypes(SqsMessage.Receive.class, SqsMessage.Reply.class);
-        assertThat(queue.leader().broker().service(QueueService.class).counters().activeQueues.sum()).isZero();
+        assertThat(queue.leader()
+                        .broker()
+                        .service(QueueService.class)
+                        .counters()
+                        .activeQueues
+                        .sum())
+                .isZero();
     }
 
     @Test

@@ -87,7 +87,7 @@ public final class Checker {
         moves.summarise(all, report);
         CompactionCheck.summarise(all, report);
         new TransactionCheck(all, report).run();
- SqsCheck.run(all, report);
+        SqsCheck.run(all, report);
         stalls.summarise();
         for (UnknownTopic answer : all.of(UnknownTopic.class)) {
             TopicCreated created = topics.get(answer.topic());
@@ -179,7 +179,9 @@ public final class Checker {
                     Event.CommittedRead _,
                     Event.PartDelivered _,
                     Event.TransactionalOffset _,
- Event.SqsSend _, Event.SqsDelivery _, Event.SqsSettlement _,
+                    Event.SqsSend _,
+                    Event.SqsDelivery _,
+                    Event.SqsSettlement _,
                     MoveStruck _,
                     UnknownTopic _,
                     Fault _,

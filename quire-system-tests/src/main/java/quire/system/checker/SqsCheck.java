@@ -1,9 +1,9 @@
 package quire.system.checker;
 
-import java.util.stream.Collectors;
-import quire.system.history.Event;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import quire.system.history.Event;
 
 /** Checks what SQS's clients were told. */
 final class SqsCheck {
@@ -20,10 +20,12 @@ final class SqsCheck {
             return;
         }
         List<Event.SqsDelivery> deliveries = all.of(Event.SqsDelivery.class);
-        Map<Long, List<Event.SqsDelivery>> byNumber = deliveries.stream().collect(Collectors.groupingBy(Event.SqsDelivery::number));
+        Map<Long, List<Event.SqsDelivery>> byNumber =
+                deliveries.stream().collect(Collectors.groupingBy(Event.SqsDelivery::number));
         Map<String, List<Event.SqsSettlement>> settlements =
                 all.of(Event.SqsSettlement.class).stream().collect(Collectors.groupingBy(Event.SqsSettlement::copy));
-        Map<String, List<Event.SqsDelivery>> byCopy = deliveries.stream().collect(Collectors.groupingBy(Event.SqsDelivery::copy));
+        Map<String, List<Event.SqsDelivery>> byCopy =
+                deliveries.stream().collect(Collectors.groupingBy(Event.SqsDelivery::copy));
         sends.forEach(send -> checkFate(send, byNumber.getOrDefault(send.number(), List.of()), settlements, report));
         byCopy.forEach((copy, ofOne) -> checkCopy(ofOne, settlements.getOrDefault(copy, List.of()), report));
 
@@ -36,28 +38,37 @@ final class SqsCheck {
     }
 
     private static void checkFate(
-            Event.SqsSend send, List<Event.SqsDelivery> deliveries, Map<String, List<Event.SqsSettlement>> settlements, CheckReport report) {
+            Event.SqsSend send,
+            List<Event.SqsDelivery> deliveries,
+            Map<String, List<Event.SqsSettlement>> settlements,
+            CheckReport report) {
         boolean mayBeDeleted = deliveries.stream()
                 .flatMap(each -> settlements.getOrDefault(each.copy(), List.of()).stream())
                 .anyMatch(Event.SqsSettlement::deletes);
         if (send.confirmed() && !mayBeDeleted) {
             report.violation(Promise.QUEUED_UNTIL_FINISHED, send.at(), send + " is gone, after " + deliveries);
         }
-        if (deliveries.stream().anyMatch(each -> each.at() + SLACK_MICROS < send.askedAt() + send.delaySeconds() * SECOND)) {
+        if (deliveries.stream()
+                .anyMatch(each -> each.at() + SLACK_MICROS < send.askedAt() + send.delaySeconds() * SECOND)) {
             report.violation(Promise.HIDDEN_STAYS_HIDDEN, send.at(), send + " came early: " + deliveries);
         }
     }
 
-    private static void checkCopy(List<Event.SqsDelivery> deliveries, List<Event.SqsSettlement> settlements, CheckReport report) {
+    private static void checkCopy(
+            List<Event.SqsDelivery> deliveries, List<Event.SqsSettlement> settlements, CheckReport report) {
         for (Event.SqsSettlement each : settlements) {
-            if (each.deletes() && each.confirmed() && deliveries.stream().anyMatch(later -> later.askedAt() > each.at())) {
+            if (each.deletes()
+                    && each.confirmed()
+                    && deliveries.stream().anyMatch(later -> later.askedAt() > each.at())) {
                 report.violation(Promise.FINISHED_STAYS_FINISHED, each.at(), each + " was undone: " + deliveries);
             }
         }
         for (Event.SqsDelivery earlier : deliveries) {
             long until = hiddenUntil(earlier, settlements);
-            if (deliveries.stream().filter(other -> !other.equals(earlier)).anyMatch(other ->
-                    other.count() == earlier.count() || (other.count() > earlier.count() && other.at() + SLACK_MICROS < until))) {
+            if (deliveries.stream()
+                    .filter(other -> !other.equals(earlier))
+                    .anyMatch(other -> other.count() == earlier.count()
+                            || (other.count() > earlier.count() && other.at() + SLACK_MICROS < until))) {
                 report.violation(Promise.HIDDEN_STAYS_HIDDEN, earlier.at(), deliveries + " after " + settlements);
             }
         }

@@ -161,7 +161,8 @@ public sealed interface Event {
     record SqsDelivery(long askedAt, long at, long number, String copy, int count, int hideSeconds) implements Event {}
 
     /** A deletion, or a change of the visibility timeout, by the receipt of a copy's {@code count}th delivery. */
-    record SqsSettlement(long askedAt, long at, String copy, int count, int hideSeconds, boolean confirmed) implements Event {
+    record SqsSettlement(long askedAt, long at, String copy, int count, int hideSeconds, boolean confirmed)
+            implements Event {
         public static final int DELETE = -1;
 
         public boolean deletes() {

@@ -92,7 +92,9 @@ public final class RecordedWorkload {
      * Checks the promises of SQS's API. It is off so that earlier seeds keep their load; it adds about 100 requests a second. Use it for
      * any check of the promises. See journal/decisions/sqs-api.md.
      */
-    @Option(names = "--sqs", description = "Adds Amazon's SQS client, on a queue and a dead-letter queue that keep moving.")
+    @Option(
+            names = "--sqs",
+            description = "Adds Amazon's SQS client, on a queue and a dead-letter queue that keep moving.")
     boolean sqs;
 
     @Option(names = "--no-groups", description = "Runs no consumer groups.")

@@ -44,7 +44,7 @@ public final class Recorder implements AutoCloseable {
     private final Operator operator;
     private final RebornTopic reborn;
     private final @Nullable QueueLoad queues;
- private final @Nullable SqsLoad sqs;
+    private final @Nullable SqsLoad sqs;
     private final @Nullable CompactedLoad compacted;
     private final @Nullable TransactionalLoad transactional;
     private final List<LongPredicate> steadyWriters = new ArrayList<>();
@@ -132,9 +132,9 @@ public final class Recorder implements AutoCloseable {
             queues.finish();
         }
         if (sqs != null) {
- sqs.finish();
-}
- if (compacted != null) {
+            sqs.finish();
+        }
+        if (compacted != null) {
             compacted.readAll();
         }
         if (transactional != null) {

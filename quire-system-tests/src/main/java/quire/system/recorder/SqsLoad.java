@@ -1,27 +1,27 @@
 package quire.system.recorder;
 
-import java.util.concurrent.atomic.AtomicLong;
-import quire.system.Await;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.Collection;
-import java.time.Duration;
-import quire.system.history.Event;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.Node;
 import java.util.Optional;
-import quire.system.SqsClients;
-import java.util.function.Supplier;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import java.io.UncheckedIOException;
-
+import quire.system.Await;
+import quire.system.SqsClients;
+import quire.system.history.Event;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.Message;
 import software.amazon.awssdk.services.sqs.model.MessageNotInflightException;
 import software.amazon.awssdk.services.sqs.model.SqsException;
+
 /**
  * Amazon's client on a queue and its dead-letter queue, which both keep moving. Each call goes to any node, whatever its state, and is
  * made once. Workers delete, extend, release and abandon messages, and record all that they hear.
@@ -46,15 +46,22 @@ final class SqsLoad {
     SqsLoad(RecordingSession session, Operator operator, Collection<Node> nodes, String run) {
         this.session = session;
         this.operator = operator;
-        this.nodes = nodes.stream().map(node -> SqsClients.of(node.host() + ":" + node.port(), TENANT, CALL_LIMIT)).toList();
+        this.nodes = nodes.stream()
+                .map(node -> SqsClients.of(node.host() + ":" + node.port(), TENANT, CALL_LIMIT))
+                .toList();
         this.queues = List.of("dead-" + run, "jobs-" + run);
     }
 
     void start(boolean withMoves) {
-        String policy = "{\"deadLetterTargetArn\":\"arn:aws:sqs:any:%s:%s\",\"maxReceiveCount\":2}".formatted(TENANT, queues.getFirst());
+        String policy = "{\"deadLetterTargetArn\":\"arn:aws:sqs:any:%s:%s\",\"maxReceiveCount\":2}"
+                .formatted(TENANT, queues.getFirst());
         for (String queue : queues) {
-            anyNode().createQueue(r -> r.queueName(queue).attributesWithStrings(queue.equals(queues.getLast()) ? Map.of("RedrivePolicy", policy) : Map.of()));
-            session.history.add(new Event.TopicCreated(session.now(), TENANT + "." + queue, 1, Duration.ofDays(4).toMillis()));
+            anyNode()
+                    .createQueue(r -> r.queueName(queue)
+                            .attributesWithStrings(
+                                    queue.equals(queues.getLast()) ? Map.of("RedrivePolicy", policy) : Map.of()));
+            session.history.add(new Event.TopicCreated(
+                    session.now(), TENANT + "." + queue, 1, Duration.ofDays(4).toMillis()));
         }
         for (int i = 0; i < SENDERS; i++) {
             session.spawn("sqs-sender-" + i, () -> session.every(SEND_PERIOD, this::send));
@@ -64,8 +71,12 @@ final class SqsLoad {
             session.spawn("sqs-worker-" + i, () -> session.every(SEND_PERIOD, () -> work(queue, true)));
         }
         if (withMoves) {
-            session.spawn("sqs-mover", () -> session.every(Duration.ofSeconds(3), () ->
-                    operator.moveBlindly(List.of(new TopicPartition(TENANT + "." + queues.get(dice(2)), 0)))));
+            session.spawn(
+                    "sqs-mover",
+                    () -> session.every(
+                            Duration.ofSeconds(3),
+                            () -> operator.moveBlindly(
+                                    List.of(new TopicPartition(TENANT + "." + queues.get(dice(2)), 0)))));
         }
     }
 
@@ -77,15 +88,24 @@ final class SqsLoad {
     }
 
     private boolean isEmpty(String queue) {
-        return anyNode().getQueueAttributes(r -> r.queueUrl(queue).attributeNamesWithStrings("All")).attributesAsStrings().entrySet().stream()
-                .allMatch(each -> !each.getKey().startsWith("ApproximateNumber") || each.getValue().equals("0"));
+        return anyNode()
+                .getQueueAttributes(r -> r.queueUrl(queue).attributeNamesWithStrings("All"))
+                .attributesAsStrings()
+                .entrySet()
+                .stream()
+                .allMatch(each -> !each.getKey().startsWith("ApproximateNumber")
+                        || each.getValue().equals("0"));
     }
 
     private void send() {
         long number = numbers.incrementAndGet();
         int delaySeconds = dice(5) == 0 ? 1 + dice(8) : 0;
         long askedAt = session.now();
-        boolean confirmed = call(() -> anyNode().sendMessage(r -> r.queueUrl(queues.getLast()).messageBody(bodyOf(number)).delaySeconds(delaySeconds))).isPresent();
+        boolean confirmed = call(() -> anyNode()
+                        .sendMessage(r -> r.queueUrl(queues.getLast())
+                                .messageBody(bodyOf(number))
+                                .delaySeconds(delaySeconds)))
+                .isPresent();
         session.history.add(new Event.SqsSend(askedAt, session.now(), number, delaySeconds, confirmed));
     }
 
@@ -99,17 +119,22 @@ final class SqsLoad {
         int hideSeconds = 2 + dice(15);
         long askedAt = session.now();
         List<Message> messages = call(() -> anyNode()
-                        .receiveMessage(r -> r.queueUrl(queue).maxNumberOfMessages(10).waitTimeSeconds(isCareless ? dice(3) : 0)
-                                .visibilityTimeout(hideSeconds).messageSystemAttributeNamesWithStrings("All"))
+                        .receiveMessage(r -> r.queueUrl(queue)
+                                .maxNumberOfMessages(10)
+                                .waitTimeSeconds(isCareless ? dice(3) : 0)
+                                .visibilityTimeout(hideSeconds)
+                                .messageSystemAttributeNamesWithStrings("All"))
                         .messages())
                 .orElse(List.of());
         long at = session.now();
         for (Message message : messages) {
-            long number = Long.parseLong(message.body().substring(0, message.body().indexOf(' ')));
+            long number =
+                    Long.parseLong(message.body().substring(0, message.body().indexOf(' ')));
             if (!message.body().equals(bodyOf(number))) {
                 session.history.mishap("SQS's message " + number + " was changed");
             }
-            session.history.add(new Event.SqsDelivery(askedAt, at, number, copyOf(message), countOf(message), hideSeconds));
+            session.history.add(
+                    new Event.SqsDelivery(askedAt, at, number, copyOf(message), countOf(message), hideSeconds));
         }
         for (Message message : messages) {
             int verdict = isCareless ? dice(10) : 9;
@@ -127,9 +152,12 @@ final class SqsLoad {
         long askedAt = session.now();
         boolean confirmed = call(() -> hideSeconds == Event.SqsSettlement.DELETE
                         ? anyNode().deleteMessage(r -> r.queueUrl(queue).receiptHandle(handle))
-                        : anyNode().changeMessageVisibility(r -> r.queueUrl(queue).receiptHandle(handle).visibilityTimeout(hideSeconds)))
+                        : anyNode()
+                                .changeMessageVisibility(r ->
+                                        r.queueUrl(queue).receiptHandle(handle).visibilityTimeout(hideSeconds)))
                 .isPresent();
-        session.history.add(new Event.SqsSettlement(askedAt, session.now(), copyOf(message), countOf(message), hideSeconds, confirmed));
+        session.history.add(new Event.SqsSettlement(
+                askedAt, session.now(), copyOf(message), countOf(message), hideSeconds, confirmed));
     }
 
     /** A failover may store a message twice under one id, so only its handle tells the copies apart. */
@@ -146,7 +174,9 @@ final class SqsLoad {
         try {
             return Optional.of(request.get());
         } catch (SdkException e) {
-            if (e instanceof SqsException refusal && refusal.statusCode() != 503 && !(e instanceof MessageNotInflightException)) {
+            if (e instanceof SqsException refusal
+                    && refusal.statusCode() != 503
+                    && !(e instanceof MessageNotInflightException)) {
                 session.history.mishap("an SQS client got " + e);
             }
         } catch (UncheckedIOException _) {

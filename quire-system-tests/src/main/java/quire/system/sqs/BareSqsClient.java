@@ -1,33 +1,35 @@
 package quire.system.sqs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import quire.security.AccessKey;
-import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.BufferedInputStream;
-import java.nio.ByteBuffer;
-import java.time.format.DateTimeFormatter;
-import java.util.HexFormat;
-import java.io.IOException;
 import java.io.EOFException;
-import java.net.InetAddress;
+import java.io.IOException;
 import java.io.InputStream;
-import java.time.Instant;
-import java.util.List;
-import java.util.Locale;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import org.jspecify.annotations.Nullable;
-import quire.security.Scram;
-import java.net.Socket;
+import java.time.Instant;
 import java.time.ZoneOffset;
-
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import quire.security.AccessKey;
+import quire.security.Scram;
+
 /** One connection that signs and sends JSON requests, at a small part of an SDK's cost. It is for floods and benchmarks. */
 public final class BareSqsClient implements AutoCloseable {
     private static final int TIMEOUT_MILLIS = 60_000;
     private static final String SIGNED_HEADERS = "host;x-amz-date;x-amz-target";
-    private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+    private static final DateTimeFormatter TIME =
+            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
     public record Reply(int status, String body) {
 
@@ -80,18 +82,36 @@ public final class BareSqsClient implements AutoCloseable {
         byte[] body = json.getBytes(UTF_8);
         String time = TIME.format(Instant.now());
         String target = "AmazonSQS." + action;
-        String signature = sign(time, String.join("\n", "POST", "/", "", "host:" + host, "x-amz-date:" + time, "x-amz-target:" + target, "", SIGNED_HEADERS, hash(body)));
-        byte[] head = String.join("\r\n",
+        String signature = sign(
+                time,
+                String.join(
+                        "\n",
+                        "POST",
+                        "/",
+                        "",
+                        "host:" + host,
+                        "x-amz-date:" + time,
+                        "x-amz-target:" + target,
+                        "",
+                        SIGNED_HEADERS,
+                        hash(body)));
+        byte[] head = String.join(
+                        "\r\n",
                         "POST / HTTP/1.1",
                         "Host: " + host,
                         "X-Amz-Date: " + time,
                         "X-Amz-Target: " + target,
-                        "Authorization: AWS4-HMAC-SHA256 Credential=" + key.accessKeyId() + "/" + scope + ", SignedHeaders=" + SIGNED_HEADERS + ", Signature=" + signature,
+                        "Authorization: AWS4-HMAC-SHA256 Credential=" + key.accessKeyId() + "/" + scope
+                                + ", SignedHeaders=" + SIGNED_HEADERS + ", Signature=" + signature,
                         "Content-Type: application/x-amz-json-1.0",
                         "Content-Length: " + body.length,
                         "\r\n")
                 .getBytes(US_ASCII);
-        socket.getOutputStream().write(ByteBuffer.allocate(head.length + body.length).put(head).put(body).array());
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(head.length + body.length)
+                        .put(head)
+                        .put(body)
+                        .array());
     }
 
     private String sign(String time, String request) {
@@ -102,7 +122,9 @@ public final class BareSqsClient implements AutoCloseable {
                 signingKey = Scram.SHA_256.hmac(signingKey, part);
             }
         }
-        return HexFormat.of().formatHex(Scram.SHA_256.hmac(signingKey, String.join("\n", "AWS4-HMAC-SHA256", time, scope, hash(request.getBytes(UTF_8)))));
+        return HexFormat.of()
+                .formatHex(Scram.SHA_256.hmac(
+                        signingKey, String.join("\n", "AWS4-HMAC-SHA256", time, scope, hash(request.getBytes(UTF_8)))));
     }
 
     private static String hash(byte[] bytes) {
@@ -118,7 +140,8 @@ public final class BareSqsClient implements AutoCloseable {
         int length = 0;
         for (String header = line(); !header.isEmpty(); header = line()) {
             if (header.toLowerCase(Locale.ROOT).startsWith("content-length:")) {
-                length = Integer.parseInt(header.substring(header.indexOf(':') + 1).strip());
+                length = Integer.parseInt(
+                        header.substring(header.indexOf(':') + 1).strip());
             }
         }
         byte[] body = new byte[length];

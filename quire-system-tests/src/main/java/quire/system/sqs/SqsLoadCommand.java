@@ -1,31 +1,35 @@
 package quire.system.sqs;
 
-import quire.security.AccessKey;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import quire.system.Await;
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import picocli.CommandLine;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.util.HexFormat;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.Semaphore;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Parameters;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.HdrHistogram.ConcurrentHistogram;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quire.security.AccessKey;
+import quire.system.Await;
+
 /** The load of {@code benchmarks/sqs}. A job is sent, received and deleted, and each must come once and unchanged. */
-@Command(name = "sqs-load", mixinStandardHelpOptions = true, showDefaultValues = true, description = "Runs jobs through SQS's API on loopback ports.")
+@Command(
+        name = "sqs-load",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        description = "Runs jobs through SQS's API on loopback ports.")
 public final class SqsLoadCommand implements Callable<Integer> {
     private static final AccessKey KEY = new AccessKey("bench", "unchecked");
     private static final int HEAD_CHARS = 32;
@@ -49,7 +53,9 @@ public final class SqsLoadCommand implements Callable<Integer> {
     @Option(names = "--rate", description = "Jobs a second. With 0, senders stay a few requests ahead of the workers.")
     int rate;
 
-    @Option(names = "--idle", description = "Runs no jobs, but keeps a long poll waiting on each queue, each of another tenant.")
+    @Option(
+            names = "--idle",
+            description = "Runs no jobs, but keeps a long poll waiting on each queue, each of another tenant.")
     boolean isIdle;
 
     @Option(names = "--first", description = "The number of the first queue.")
@@ -90,8 +96,11 @@ public final class SqsLoadCommand implements Callable<Integer> {
         long before = finished.sum();
         Thread.sleep(Duration.ofSeconds(seconds));
         long perSecond = (finished.sum() - before) / seconds;
-        String figures = "\"perSecond\": %d, \"p50Ms\": %.1f, \"p99Ms\": %.1f".formatted(
-                perSecond, delayMicros.getValueAtPercentile(50) / 1000.0, delayMicros.getValueAtPercentile(99) / 1000.0);
+        String figures = "\"perSecond\": %d, \"p50Ms\": %.1f, \"p99Ms\": %.1f"
+                .formatted(
+                        perSecond,
+                        delayMicros.getValueAtPercentile(50) / 1000.0,
+                        delayMicros.getValueAtPercentile(99) / 1000.0);
         System.out.println("end");
         isSending = false;
         Await.until("every job has come", Duration.ofSeconds(45), unreceived::isEmpty);
@@ -109,7 +118,8 @@ public final class SqsLoadCommand implements Callable<Integer> {
                 creators.release();
                 // The first waits differ, so that the polls are spread over time.
                 for (int wait = 1 + place % 20; ; wait = 20) {
-                    client.call("ReceiveMessage", "{" + queue + ",\"WaitTimeSeconds\":" + wait + "}").checked();
+                    client.call("ReceiveMessage", "{" + queue + ",\"WaitTimeSeconds\":" + wait + "}")
+                            .checked();
                     finished.increment();
                 }
             });
@@ -133,7 +143,11 @@ public final class SqsLoadCommand implements Callable<Integer> {
     /** Returns the field that names it. */
     private static String create(BareSqsClient client, String name) throws IOException {
         String request = "{\"QueueName\":\"" + name + "\",\"Attributes\":{\"VisibilityTimeout\":\"30\"}}";
-        return "\"QueueUrl\":\"" + client.call("CreateQueue", request).checked().values("QueueUrl").getFirst() + "\"";
+        return "\"QueueUrl\":\""
+                + client.call("CreateQueue", request)
+                        .checked()
+                        .values("QueueUrl")
+                        .getFirst() + "\"";
     }
 
     private void spawn(int turn, AccessKey key, Task task) {
@@ -153,7 +167,9 @@ public final class SqsLoadCommand implements Callable<Integer> {
         long dueNanos = System.nanoTime();
         while (isSending) {
             room.acquireUninterruptibly(batch);
-            dueNanos = rate == 0 ? System.nanoTime() : dueNanos + (long) (gapNanos * ThreadLocalRandom.current().nextExponential());
+            dueNanos = rate == 0
+                    ? System.nanoTime()
+                    : dueNanos + (long) (gapNanos * ThreadLocalRandom.current().nextExponential());
             while (dueNanos - System.nanoTime() > 0) {
                 LockSupport.parkNanos(dueNanos - System.nanoTime());
             }
@@ -168,13 +184,17 @@ public final class SqsLoadCommand implements Callable<Integer> {
     }
 
     private String bodyOf(long number, long sentNanos) {
-        return HexFormat.of().toHexDigits(number) + HexFormat.of().toHexDigits(sentNanos)
+        return HexFormat.of().toHexDigits(number)
+                + HexFormat.of().toHexDigits(sentNanos)
                 + Character.toString('a' + (int) (number % 26)).repeat(bytes - HEAD_CHARS);
     }
 
     private void work(BareSqsClient client, String queue, Semaphore room) throws IOException {
         while (true) {
-            var reply = client.call("ReceiveMessage", "{" + queue + ",\"WaitTimeSeconds\":20,\"MaxNumberOfMessages\":" + batch + "}").checked();
+            var reply = client.call(
+                            "ReceiveMessage",
+                            "{" + queue + ",\"WaitTimeSeconds\":20,\"MaxNumberOfMessages\":" + batch + "}")
+                    .checked();
             List<String> bodies = reply.values("Body");
             for (String body : bodies) {
                 long number = HexFormat.fromHexDigitsToLong(body, 0, HEAD_CHARS / 2);
@@ -192,15 +212,18 @@ public final class SqsLoadCommand implements Callable<Integer> {
         }
     }
 
-    private void callForEach(BareSqsClient client, String action, String queue, String field, List<String> values) throws IOException {
+    private void callForEach(BareSqsClient client, String action, String queue, String field, List<String> values)
+            throws IOException {
         if (batch == 1) {
-            client.call(action, "{" + queue + ",\"" + field + "\":\"" + values.getFirst() + "\"}").checked();
+            client.call(action, "{" + queue + ",\"" + field + "\":\"" + values.getFirst() + "\"}")
+                    .checked();
             return;
         }
         String entries = IntStream.range(0, values.size())
                 .mapToObj(i -> "{\"Id\":\"" + i + "\",\"" + field + "\":\"" + values.get(i) + "\"}")
                 .collect(Collectors.joining(","));
-        var reply = client.call(action + "Batch", "{" + queue + ",\"Entries\":[" + entries + "]}").checked();
+        var reply = client.call(action + "Batch", "{" + queue + ",\"Entries\":[" + entries + "]}")
+                .checked();
         wrong.add(reply.values("Code").size());
     }
 }

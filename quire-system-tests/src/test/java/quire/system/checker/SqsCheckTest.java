@@ -1,16 +1,18 @@
 package quire.system.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import quire.system.history.Event;
+
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import quire.system.history.Event;
 
 class SqsCheckTest {
     private static final long SECOND = 1_000_000;
     private static final Event SENT = new Event.SqsSend(0, 1, 1, 0, true);
     private static final Event FIRST = delivery(1, 1);
-    private static final Event DELETED = new Event.SqsSettlement(40 * SECOND, 41 * SECOND, "a", 2, Event.SqsSettlement.DELETE, true);
+    private static final Event DELETED =
+            new Event.SqsSettlement(40 * SECOND, 41 * SECOND, "a", 2, Event.SqsSettlement.DELETE, true);
 
     /** It is hidden for ten seconds. */
     private static Event delivery(int second, int count) {
@@ -32,12 +34,16 @@ class SqsCheckTest {
     @Test
     void aMessageMayComeAgainOnlyOnceItsTimeoutMayHaveEnded() {
         assertThat(brokenBy(SENT, FIRST, delivery(12, 2), DELETED)).isEmpty();
-        assertThat(brokenBy(SENT, FIRST, change(0, false), delivery(4, 2), DELETED)).isEmpty();
-        assertThat(brokenBy(SENT, FIRST, change(30, false), delivery(12, 2), DELETED)).isEmpty();
+        assertThat(brokenBy(SENT, FIRST, change(0, false), delivery(4, 2), DELETED))
+                .isEmpty();
+        assertThat(brokenBy(SENT, FIRST, change(30, false), delivery(12, 2), DELETED))
+                .isEmpty();
         assertThat(brokenBy(SENT, FIRST, delivery(9, 2), DELETED)).containsExactly(Promise.HIDDEN_STAYS_HIDDEN);
         assertThat(brokenBy(SENT, FIRST, delivery(12, 1), DELETED)).containsExactly(Promise.HIDDEN_STAYS_HIDDEN);
-        assertThat(brokenBy(SENT, FIRST, change(30, true), delivery(12, 2), DELETED)).containsExactly(Promise.HIDDEN_STAYS_HIDDEN);
-        assertThat(brokenBy(new Event.SqsSend(0, 1, 1, 5, true), FIRST, DELETED)).containsExactly(Promise.HIDDEN_STAYS_HIDDEN);
+        assertThat(brokenBy(SENT, FIRST, change(30, true), delivery(12, 2), DELETED))
+                .containsExactly(Promise.HIDDEN_STAYS_HIDDEN);
+        assertThat(brokenBy(new Event.SqsSend(0, 1, 1, 5, true), FIRST, DELETED))
+                .containsExactly(Promise.HIDDEN_STAYS_HIDDEN);
     }
 
     @Test

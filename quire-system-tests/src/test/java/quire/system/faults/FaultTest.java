@@ -136,7 +136,9 @@ class FaultTest {
     @Execution(ExecutionMode.CONCURRENT)
     void sqsKeepsItsPromisesOnMovingQueues() throws IOException {
         String options = "--sqs --nodes 3 --partitions 10 --hot-rate 50 --no-groups --seed 1";
-        assertThat(assertCampaignPasses(List.of(KILL, SIGTERM, LONG_PAUSE, ISOLATE_FROM_PEERS), List.of(options.split(" ")))).contains("SQS sends confirmed");
+        assertThat(assertCampaignPasses(
+                        List.of(KILL, SIGTERM, LONG_PAUSE, ISOLATE_FROM_PEERS), List.of(options.split(" "))))
+                .contains("SQS sends confirmed");
     }
 
     /** Fails, and isn't skipped, if HAProxy or a client is missing. */

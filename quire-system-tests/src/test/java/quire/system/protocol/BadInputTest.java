@@ -58,7 +58,8 @@ class BadInputTest {
             try (Socket browser = new Socket(leader.host(), leader.port())) {
                 browser.setSoTimeout(20_000);
                 browser.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
-                assertThat(new String(browser.getInputStream().readAllBytes(), StandardCharsets.US_ASCII)).startsWith("HTTP/1.1 400");
+                assertThat(new String(browser.getInputStream().readAllBytes(), StandardCharsets.US_ASCII))
+                        .startsWith("HTTP/1.1 400");
             }
             try (Socket other = new Socket(leader.host(), leader.port())) {
                 other.setSoTimeout(20_000);

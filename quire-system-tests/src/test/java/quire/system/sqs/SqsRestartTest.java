@@ -1,25 +1,27 @@
 package quire.system.sqs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import quire.system.Await;
-import java.time.Duration;
-import java.util.concurrent.Executors;
-import java.util.List;
-import quire.system.NodeProcess;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import quire.system.SqsClients;
-import org.junit.jupiter.api.Test;
-import quire.system.TestCluster;
 
-import software.amazon.awssdk.services.sqs.model.Message;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import quire.system.Await;
+import quire.system.NodeProcess;
+import quire.system.SqsClients;
+import quire.system.TestCluster;
+import software.amazon.awssdk.services.sqs.model.Message;
+
 class SqsRestartTest {
     @RegisterExtension
     final TestCluster cluster = TestCluster.ofNodes(3);
 
     @Test
     void aRunningJobStaysWithItsWorkerThroughARollingRestartAndAKill() throws Exception {
-        TestQueue queue = TestQueue.create(SqsClients.of(cluster.node(1).address(), "acme"), "jobs", "VisibilityTimeout", "900");
+        TestQueue queue =
+                TestQueue.create(SqsClients.of(cluster.node(1).address(), "acme"), "jobs", "VisibilityTimeout", "900");
         queue.send("long");
         Message running = queue.receiveOne(0);
 

@@ -3,44 +3,45 @@ package quire.system.sqs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import java.util.ArrayList;
-import quire.system.Await;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.common.config.ConfigResource;
-import java.time.Duration;
-import java.util.concurrent.Executors;
-import java.util.HashMap;
-import java.net.http.HttpClient;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.util.List;
-import java.util.Map;
-import org.apache.kafka.clients.admin.NewPartitions;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import java.net.Socket;
-import quire.system.SqsClients;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import quire.system.TestCluster;
-import java.net.URI;
-
 import static quire.system.sqs.TestQueue.assertRefused;
 import static quire.system.sqs.TestQueue.receiveCountOf;
-import software.amazon.awssdk.core.SdkBytes;
-import software.amazon.awssdk.services.sqs.SqsClient;
-import software.amazon.awssdk.services.sqs.model.Message;
-import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
-import software.amazon.awssdk.services.sqs.model.DeleteMessageBatchRequestEntry;
-import software.amazon.awssdk.services.sqs.model.ChangeMessageVisibilityBatchRequestEntry;
-import software.amazon.awssdk.services.sqs.model.SendMessageBatchRequestEntry;
-import software.amazon.awssdk.services.sqs.model.QueueDoesNotExistException;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import quire.system.Await;
+import quire.system.SqsClients;
+import quire.system.TestCluster;
+import software.amazon.awssdk.core.SdkBytes;
+import software.amazon.awssdk.services.sqs.SqsClient;
+import software.amazon.awssdk.services.sqs.model.ChangeMessageVisibilityBatchRequestEntry;
+import software.amazon.awssdk.services.sqs.model.DeleteMessageBatchRequestEntry;
+import software.amazon.awssdk.services.sqs.model.Message;
+import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
+import software.amazon.awssdk.services.sqs.model.QueueDoesNotExistException;
+import software.amazon.awssdk.services.sqs.model.SendMessageBatchRequestEntry;
+
 /** Amazon's client checks every checksum in these replies. */
 class SqsTest {
     private static final String NOT_IN_FLIGHT = "AWS.SimpleQueueService.MessageNotInflight";
@@ -49,7 +50,9 @@ class SqsTest {
     @RegisterExtension
     static final TestCluster CLUSTER = TestCluster.ofNodes(3);
 
-    private final List<SqsClient> nodes = CLUSTER.nodes().stream().map(node -> SqsClients.of(node.address(), "acme")).toList();
+    private final List<SqsClient> nodes = CLUSTER.nodes().stream()
+            .map(node -> SqsClients.of(node.address(), "acme"))
+            .toList();
     private final SqsClient sqs = nodes.getFirst();
 
     @Test
@@ -57,18 +60,35 @@ class SqsTest {
         TestQueue queue = TestQueue.create(sqs, "plain");
         String body = "a <job> & \"more\"\r\n\t\u00e9\ud83d\ude00";
         Map<String, MessageAttributeValue> attributes = Map.of(
-                "text", MessageAttributeValue.builder().dataType("String.\u00e9").stringValue("\u00fc").build(),
-                "a.number", MessageAttributeValue.builder().dataType("Number").stringValue("1.5").build(),
-                "bytes", MessageAttributeValue.builder().dataType("Binary").binaryValue(SdkBytes.fromByteArray(new byte[] {0, -1})).build());
-        String id = sqs.sendMessage(r -> r.queueUrl(queue.url()).messageBody(body).messageAttributes(attributes)).messageId();
+                "text",
+                        MessageAttributeValue.builder()
+                                .dataType("String.\u00e9")
+                                .stringValue("\u00fc")
+                                .build(),
+                "a.number",
+                        MessageAttributeValue.builder()
+                                .dataType("Number")
+                                .stringValue("1.5")
+                                .build(),
+                "bytes",
+                        MessageAttributeValue.builder()
+                                .dataType("Binary")
+                                .binaryValue(SdkBytes.fromByteArray(new byte[] {0, -1}))
+                                .build());
+        String id = sqs.sendMessage(
+                        r -> r.queueUrl(queue.url()).messageBody(body).messageAttributes(attributes))
+                .messageId();
 
         Message message = queue.through(nodes.get(1)).receiveOne(0);
-        assertThat(List.of(message.messageId(), message.body(), message.messageAttributes())).containsExactly(id, body, attributes);
+        assertThat(List.of(message.messageId(), message.body(), message.messageAttributes()))
+                .containsExactly(id, body, attributes);
         assertThat(queue.counts()).containsExactly(0, 1, 0);
         assertThat(queue.receive(0)).isEmpty();
 
         queue.hide(message, 0);
-        Message again = sqs.receiveMessage(r -> r.queueUrl(queue.url()).messageAttributeNames("a.*")).messages().getFirst();
+        Message again = sqs.receiveMessage(r -> r.queueUrl(queue.url()).messageAttributeNames("a.*"))
+                .messages()
+                .getFirst();
         assertThat(again.messageAttributes()).containsOnlyKeys("a.number");
         assertThat(again.attributes()).isEmpty();
         queue.through(nodes.get(2)).delete(again);
@@ -88,7 +108,9 @@ class SqsTest {
         assertThat(Duration.ofNanos(System.nanoTime() - askedNanos)).isGreaterThan(Duration.ofSeconds(1));
         assertThat(receiveCountOf(second)).isEqualTo(2);
         assertRefused(NOT_IN_FLIGHT, () -> queue.hide(first, 0));
-        assertRefused("ReceiptHandleIsInvalid", () -> TestQueue.create(sqs, "handles2").delete(second));
+        assertRefused(
+                "ReceiptHandleIsInvalid",
+                () -> TestQueue.create(sqs, "handles2").delete(second));
         queue.delete(first);
         queue.delete(first);
         assertRefused(NOT_IN_FLIGHT, () -> queue.hide(second, 0));
@@ -98,23 +120,47 @@ class SqsTest {
     @Test
     void aBatchsEntriesSucceedOrFailByThemselves() {
         TestQueue queue = TestQueue.create(sqs, "batches", "MaximumMessageSize", "1024");
-        var sent = sqs.sendMessageBatch(r -> r.queueUrl(queue.url()).entries(entry("a", "one"), entry("b", "\0"), entry("c", "x".repeat(1025)), entry("d", "two")));
-        assertThat(sent.failed()).extracting(each -> each.id() + " " + each.code()).containsExactly("b InvalidMessageContents", "c InvalidParameterValue");
+        var sent = sqs.sendMessageBatch(r -> r.queueUrl(queue.url())
+                .entries(entry("a", "one"), entry("b", "\0"), entry("c", "x".repeat(1025)), entry("d", "two")));
+        assertThat(sent.failed())
+                .extracting(each -> each.id() + " " + each.code())
+                .containsExactly("b InvalidMessageContents", "c InvalidParameterValue");
         List<Message> messages = queue.receive(0);
         assertThat(messages).extracting(Message::body).containsExactly("one", "two");
 
-        var deleted = sqs.deleteMessageBatch(r -> r.queueUrl(queue.url()).entries(
-                DeleteMessageBatchRequestEntry.builder().id("a").receiptHandle("nonsense").build(),
-                DeleteMessageBatchRequestEntry.builder().id("b").receiptHandle(messages.getFirst().receiptHandle()).build()));
-        assertThat(deleted.failed()).extracting(each -> each.id() + " " + each.code()).containsExactly("a ReceiptHandleIsInvalid");
-        var changed = sqs.changeMessageVisibilityBatch(r -> r.queueUrl(queue.url()).entries(messages.stream()
-                .map(each -> ChangeMessageVisibilityBatchRequestEntry.builder().id(each.body()).receiptHandle(each.receiptHandle()).visibilityTimeout(0).build())
-                .toList()));
-        assertThat(changed.failed()).extracting(each -> each.id() + " " + each.code()).containsExactly("one " + NOT_IN_FLIGHT);
+        var deleted = sqs.deleteMessageBatch(r -> r.queueUrl(queue.url())
+                .entries(
+                        DeleteMessageBatchRequestEntry.builder()
+                                .id("a")
+                                .receiptHandle("nonsense")
+                                .build(),
+                        DeleteMessageBatchRequestEntry.builder()
+                                .id("b")
+                                .receiptHandle(messages.getFirst().receiptHandle())
+                                .build()));
+        assertThat(deleted.failed())
+                .extracting(each -> each.id() + " " + each.code())
+                .containsExactly("a ReceiptHandleIsInvalid");
+        var changed = sqs.changeMessageVisibilityBatch(r -> r.queueUrl(queue.url())
+                .entries(messages.stream()
+                        .map(each -> ChangeMessageVisibilityBatchRequestEntry.builder()
+                                .id(each.body())
+                                .receiptHandle(each.receiptHandle())
+                                .visibilityTimeout(0)
+                                .build())
+                        .toList()));
+        assertThat(changed.failed())
+                .extracting(each -> each.id() + " " + each.code())
+                .containsExactly("one " + NOT_IN_FLIGHT);
         assertThat(queue.receiveOne(0).body()).isEqualTo("two");
 
-        assertRefused("AWS.SimpleQueueService.BatchEntryIdsNotDistinct", () -> sqs.sendMessageBatch(r -> r.queueUrl(queue.url()).entries(entry("a", "1"), entry("a", "2"))));
-        assertRefused("AWS.SimpleQueueService.BatchRequestTooLong", () -> sqs.sendMessageBatch(r -> r.queueUrl(queue.url()).entries(entry("a", "x".repeat(1 << 20)), entry("b", "x"))));
+        assertRefused(
+                "AWS.SimpleQueueService.BatchEntryIdsNotDistinct",
+                () -> sqs.sendMessageBatch(r -> r.queueUrl(queue.url()).entries(entry("a", "1"), entry("a", "2"))));
+        assertRefused(
+                "AWS.SimpleQueueService.BatchRequestTooLong",
+                () -> sqs.sendMessageBatch(r ->
+                        r.queueUrl(queue.url()).entries(entry("a", "x".repeat(1 << 20)), entry("b", "x"))));
     }
 
     private static SendMessageBatchRequestEntry entry(String id, String body) {
@@ -135,17 +181,20 @@ class SqsTest {
             assertThat(letter.body().equals(body)).isTrue();
         }
         assertRefused("InvalidParameterValue", () -> queue.send(body + "x"));
-        assertThat(sqs.listDeadLetterSourceQueues(r -> r.queueUrl(dead.url())).queueUrls()).containsExactly(queue.url());
+        assertThat(sqs.listDeadLetterSourceQueues(r -> r.queueUrl(dead.url())).queueUrls())
+                .containsExactly(queue.url());
     }
 
     @Test
     void messagesKeepComingWhileTheirDeadLetterQueueIsGone() {
         TestQueue dead = TestQueue.create(sqs, "gone-dead");
-        TestQueue queue = TestQueue.create(sqs, "gone", "VisibilityTimeout", "0", "RedrivePolicy", dead.redrivePolicy(1));
+        TestQueue queue =
+                TestQueue.create(sqs, "gone", "VisibilityTimeout", "0", "RedrivePolicy", dead.redrivePolicy(1));
         sqs.deleteQueue(r -> r.queueUrl(dead.url()));
         queue.send("job");
 
-        assertThat(Stream.generate(() -> receiveCountOf(queue.receiveOne(0))).limit(3)).containsExactly(1, 2, 3);
+        assertThat(Stream.generate(() -> receiveCountOf(queue.receiveOne(0))).limit(3))
+                .containsExactly(1, 2, 3);
     }
 
     @Test
@@ -172,17 +221,25 @@ class SqsTest {
         TestQueue queue = TestQueue.create(sqs, "many", "VisibilityTimeout", "600");
         IntStream.range(0, 500).parallel().forEach(_ -> queue.sendTen(0));
 
-        assertThat(IntStream.range(0, 500).parallel().map(_ -> queue.receive(0).size()).sum()).isEqualTo(5000);
+        assertThat(IntStream.range(0, 500)
+                        .parallel()
+                        .map(_ -> queue.receive(0).size())
+                        .sum())
+                .isEqualTo(5000);
         assertThat(queue.counts()).containsExactly(0, 5000, 0);
     }
 
     @Test
     void longPollsOnEveryNodeAreWokenAndOneThatHasLeftTakesNothing() throws Exception {
         TestQueue queue = TestQueue.create(sqs, "polls");
-        assertThatThrownBy(() -> queue.through(SqsClients.of(CLUSTER.node(1).address(), "acme", Duration.ofMillis(500))).receive(20)).hasMessageContaining("timed out");
+        assertThatThrownBy(() -> queue.through(SqsClients.of(CLUSTER.node(1).address(), "acme", Duration.ofMillis(500)))
+                        .receive(20))
+                .hasMessageContaining("timed out");
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Future<List<Message>>> polls = Stream.concat(nodes.stream(), nodes.stream())
-                    .map(node -> threads.submit(() -> node.receiveMessage(r -> r.queueUrl(queue.url()).waitTimeSeconds(20)).messages()))
+                    .map(node -> threads.submit(() -> node.receiveMessage(
+                                    r -> r.queueUrl(queue.url()).waitTimeSeconds(20))
+                            .messages()))
                     .toList();
             Await.sleep(Duration.ofMillis(500));
             queue.sendTen(0);
@@ -204,13 +261,18 @@ class SqsTest {
         assertThat(TestQueue.create(own, "a1", "VisibilityTimeout", "30")).isEqualTo(first);
         assertRefused("QueueAlreadyExists", () -> TestQueue.create(own, "a1", "VisibilityTimeout", "31"));
         assertRefused("QueueAlreadyExists", () -> TestQueue.create(own, "a3"));
-        assertThat(second.attributes()).containsEntry("MessageRetentionPeriod", "60").containsEntry("QueueArn", "arn:aws:sqs:eu-west-1:lister:a2");
-        assertThat(own.listQueuesPaginator(r -> r.queueNamePrefix("a").maxResults(1)).queueUrls()).containsExactly(first.url(), second.url());
+        assertThat(second.attributes())
+                .containsEntry("MessageRetentionPeriod", "60")
+                .containsEntry("QueueArn", "arn:aws:sqs:eu-west-1:lister:a2");
+        assertThat(own.listQueuesPaginator(r -> r.queueNamePrefix("a").maxResults(1))
+                        .queueUrls())
+                .containsExactly(first.url(), second.url());
         assertRefused(MISSING, () -> first.through(sqs).send("another tenant's"));
 
         first.send("old");
         own.deleteQueue(r -> r.queueUrl(first.url()));
-        assertThatThrownBy(() -> own.getQueueUrl(r -> r.queueName("a1"))).isInstanceOf(QueueDoesNotExistException.class);
+        assertThatThrownBy(() -> own.getQueueUrl(r -> r.queueName("a1")))
+                .isInstanceOf(QueueDoesNotExistException.class);
         TestQueue.create(own, "a1").send("new");
         assertThat(first.receiveOne(0).body()).isEqualTo("new");
     }
@@ -219,15 +281,27 @@ class SqsTest {
     void whatQuireCannotHonourIsRefusedByName() {
         TestQueue queue = TestQueue.create(sqs, "refusals");
 
-        assertThatThrownBy(() -> TestQueue.create(sqs, "jobs.fifo", "FifoQueue", "true")).hasMessageContaining("no FIFO queues");
+        assertThatThrownBy(() -> TestQueue.create(sqs, "jobs.fifo", "FifoQueue", "true"))
+                .hasMessageContaining("no FIFO queues");
         assertThatThrownBy(() -> queue.set("KmsMasterKeyId", "key")).hasMessageContaining("KmsMasterKeyId");
-        assertThatThrownBy(() -> sqs.sendMessage(r -> r.queueUrl(queue.url()).messageBody("x").messageGroupId("g"))).hasMessageContaining("MessageGroupId");
-        assertThatThrownBy(() -> sqs.tagQueue(r -> r.queueUrl(queue.url()).tags(Map.of("a", "b")))).hasMessageContaining("TagQueue");
+        assertThatThrownBy(() -> sqs.sendMessage(
+                        r -> r.queueUrl(queue.url()).messageBody("x").messageGroupId("g")))
+                .hasMessageContaining("MessageGroupId");
+        assertThatThrownBy(() -> sqs.tagQueue(r -> r.queueUrl(queue.url()).tags(Map.of("a", "b"))))
+                .hasMessageContaining("TagQueue");
         assertRefused("InvalidAttributeValue", () -> queue.set("DelaySeconds", "901"));
         assertRefused("InvalidParameterValue", () -> queue.set("RedrivePolicy", queue.redrivePolicy(1)));
-        assertThatThrownBy(() -> CLUSTER.admin().createPartitions(Map.of("acme.refusals", NewPartitions.increaseTo(2))).all().get()).hasMessageContaining("SQS queue");
+        assertThatThrownBy(() -> CLUSTER.admin()
+                        .createPartitions(Map.of("acme.refusals", NewPartitions.increaseTo(2)))
+                        .all()
+                        .get())
+                .hasMessageContaining("SQS queue");
         var compact = new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
-        assertThatThrownBy(() -> CLUSTER.admin().incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "acme.refusals"), List.of(compact))).all().get())
+        assertThatThrownBy(() -> CLUSTER.admin()
+                        .incrementalAlterConfigs(Map.of(
+                                new ConfigResource(ConfigResource.Type.TOPIC, "acme.refusals"), List.of(compact)))
+                        .all()
+                        .get())
                 .hasMessageContaining("SQS queue");
         assertThat(queue.counts()).containsExactly(0, 0, 0);
     }
@@ -236,7 +310,8 @@ class SqsTest {
     void aKafkaProducersCommittedMessagesAreReceived() {
         TestQueue queue = TestQueue.create(sqs, "mixed");
         Map<String, Object> settings = new HashMap<>(CLUSTER.clientSettings());
-        settings.putAll(Map.of("transactional.id", "acme.writer", "compression.type", "zstd", "max.request.size", 4 << 20));
+        settings.putAll(
+                Map.of("transactional.id", "acme.writer", "compression.type", "zstd", "max.request.size", 4 << 20));
         try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
             producer.initTransactions();
             producer.beginTransaction();
@@ -245,44 +320,75 @@ class SqsTest {
             assertThat(queue.receive(0)).isEmpty();
             producer.abortTransaction();
             producer.beginTransaction();
-            Stream.of("text".getBytes(UTF_8), new byte[] {-1}, new byte[2 << 20]).forEach(value -> producer.send(new ProducerRecord<>("acme.mixed", value)));
+            Stream.of("text".getBytes(UTF_8), new byte[] {-1}, new byte[2 << 20])
+                    .forEach(value -> producer.send(new ProducerRecord<>("acme.mixed", value)));
             producer.commitTransaction();
         }
         List<Message> messages = new ArrayList<>();
-        Await.until("all have come", Duration.ofSeconds(30), () -> messages.addAll(queue.receive(1)) && messages.size() >= 3);
+        Await.until(
+                "all have come",
+                Duration.ofSeconds(30),
+                () -> messages.addAll(queue.receive(1)) && messages.size() >= 3);
 
-        assertThat(messages).extracting(Message::body).startsWith("text", "/w==").hasSize(3);
-        assertThat(messages.subList(1, 3)).extracting(each -> each.messageAttributes().get("Quire.Encoding")).extracting(MessageAttributeValue::stringValue).containsExactly("base64", "omitted");
+        assertThat(messages)
+                .extracting(Message::body)
+                .startsWith("text", "/w==")
+                .hasSize(3);
+        assertThat(messages.subList(1, 3))
+                .extracting(each -> each.messageAttributes().get("Quire.Encoding"))
+                .extracting(MessageAttributeValue::stringValue)
+                .containsExactly("base64", "omitted");
     }
 
     @Test
     void formsAreAnsweredInXml() throws Exception {
-        assertThat(post("/", "Action=CreateQueue&QueueName=forms&Attribute.1.Name=VisibilityTimeout&Attribute.1.Value=5"))
-                .contains("<CreateQueueResult><QueueUrl>http://" + CLUSTER.node(3).address() + "/default/forms</QueueUrl>");
-        assertThat(post("/default/forms", "Action=SendMessageBatch&SendMessageBatchRequestEntry.1.Id=a&SendMessageBatchRequestEntry.1.MessageBody=x;y+%0D%3C"
-                + "&SendMessageBatchRequestEntry.1.MessageAttribute.1.Name=n&SendMessageBatchRequestEntry.1.MessageAttribute.1.Value.DataType=String"
-                + "&SendMessageBatchRequestEntry.1.MessageAttribute.1.Value.StringValue=v"))
+        assertThat(post(
+                        "/",
+                        "Action=CreateQueue&QueueName=forms&Attribute.1.Name=VisibilityTimeout&Attribute.1.Value=5"))
+                .contains("<CreateQueueResult><QueueUrl>http://"
+                        + CLUSTER.node(3).address() + "/default/forms</QueueUrl>");
+        assertThat(post(
+                        "/default/forms",
+                        "Action=SendMessageBatch&SendMessageBatchRequestEntry.1.Id=a&SendMessageBatchRequestEntry.1.MessageBody=x;y+%0D%3C"
+                                + "&SendMessageBatchRequestEntry.1.MessageAttribute.1.Name=n&SendMessageBatchRequestEntry.1.MessageAttribute.1.Value.DataType=String"
+                                + "&SendMessageBatchRequestEntry.1.MessageAttribute.1.Value.StringValue=v"))
                 .contains("<SendMessageBatchResultEntry>", "<Id>a</Id>");
-        assertThat(post("/default/forms", "Action=ReceiveMessage&AttributeName.1=ApproximateReceiveCount&MessageAttributeName=All"))
-                .contains("<Body>x;y &#xD;&lt;</Body>", "<Attribute><Name>ApproximateReceiveCount</Name><Value>1</Value></Attribute>", "<MessageAttribute><Name>n</Name><Value>");
+        assertThat(post(
+                        "/default/forms",
+                        "Action=ReceiveMessage&AttributeName.1=ApproximateReceiveCount&MessageAttributeName=All"))
+                .contains(
+                        "<Body>x;y &#xD;&lt;</Body>",
+                        "<Attribute><Name>ApproximateReceiveCount</Name><Value>1</Value></Attribute>",
+                        "<MessageAttribute><Name>n</Name><Value>");
         assertThat(post("/default/none", "Action=PurgeQueue")).contains("<Code>" + MISSING + "</Code>");
     }
 
     private static String post(String path, String form) throws Exception {
-        try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            var request = HttpRequest.newBuilder(URI.create("http://" + CLUSTER.node(3).address() + path)).POST(HttpRequest.BodyPublishers.ofString(form));
-            return http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body();
+        try (HttpClient http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            var request = HttpRequest.newBuilder(
+                            URI.create("http://" + CLUSTER.node(3).address() + path))
+                    .POST(HttpRequest.BodyPublishers.ofString(form));
+            return http.send(request.build(), HttpResponse.BodyHandlers.ofString())
+                    .body();
         }
     }
 
     @Test
     void malformedAndOversizedRequestsAreRefusedAtOnce() throws IOException {
-        assertThat(answerTo("POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 99999999999\r\n\r\n")).contains("413", "RequestEntityTooLarge");
-        assertThat(answerTo("POST / HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n")).contains("400", "Content-Length, and");
-        assertThat(answerTo("POST / HTTP/1.1\r\nHost: h\r\nX: " + "x".repeat(20_000) + "\r\n\r\n")).contains("400", "too long");
+        assertThat(answerTo("POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 99999999999\r\n\r\n"))
+                .contains("413", "RequestEntityTooLarge");
+        assertThat(answerTo("POST / HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n"))
+                .contains("400", "Content-Length, and");
+        assertThat(answerTo("POST / HTTP/1.1\r\nHost: h\r\nX: " + "x".repeat(20_000) + "\r\n\r\n"))
+                .contains("400", "too long");
         assertThat(answerTo("POST nonsense\r\n\r\n")).contains("400");
-        assertThat(answerTo("POST / HTTP/1.1\r\nHost: h\r\nOrigin: http://other\r\n\r\n")).contains("403", "browser");
-        assertThat(answerTo("POST / HTTP/1.0\r\nHost: h\r\nX-Amz-Target: AmazonSQS.ListQueues\r\nContent-Length: 2\r\n\r\n{[")).contains("400", "SerializationException");
+        assertThat(answerTo("POST / HTTP/1.1\r\nHost: h\r\nOrigin: http://other\r\n\r\n"))
+                .contains("403", "browser");
+        assertThat(
+                        answerTo(
+                                "POST / HTTP/1.0\r\nHost: h\r\nX-Amz-Target: AmazonSQS.ListQueues\r\nContent-Length: 2\r\n\r\n{["))
+                .contains("400", "SerializationException");
     }
 
     /** All up to the close. */

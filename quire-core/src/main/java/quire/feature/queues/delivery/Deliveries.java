@@ -145,7 +145,10 @@ public final class Deliveries {
 
     /** How many more messages {@link #MAX_UNFINISHED} allows. Those that may never finish don't count. */
     public long room() {
-        return (settings.isSqs() ? MAX_UNFINISHED_FOR_SQS : MAX_UNFINISHED) - usual.count() - suspects.count() - locked.count();
+        return (settings.isSqs() ? MAX_UNFINISHED_FOR_SQS : MAX_UNFINISHED)
+                - usual.count()
+                - suspects.count()
+                - locked.count();
     }
 
     /** Names the messages that keep failing, or is empty. */
@@ -300,8 +303,8 @@ public final class Deliveries {
 
     private Backlog backlogAfter(int deliveries, boolean wasSilent) {
         if (settings.isSqs()) {
- return usual;
-}
+            return usual;
+        }
         if (wasSilent && settings.isLastAfter(deliveries)) {
             return suspects;
         }

@@ -32,7 +32,8 @@ final class PendingChanges {
 
     /** One that continues the last is joined to it. */
     void add(Range range) {
-        if (!ranges.isEmpty() && range.between(ranges.getLast().from(), range.from()).equals(ranges.getLast())) {
+        if (!ranges.isEmpty()
+                && range.between(ranges.getLast().from(), range.from()).equals(ranges.getLast())) {
             ranges.add(range.between(ranges.removeLast().from(), range.to()));
         } else {
             ranges.add(range);

@@ -56,7 +56,8 @@ public record QueueSettings(
                 Boolean.parseBoolean(values.get(DELAYS)),
                 deadLetterTopic,
                 Boolean.parseBoolean(values.get(SHORT_NAMES)),
-                "read_committed".equalsIgnoreCase(values.get(ISOLATION)), false);
+                "read_committed".equalsIgnoreCase(values.get(ISOLATION)),
+                false);
     }
 
     public static QueueSettings forSqs(int maxReceives, String deadLetterTopic, boolean delaysDelivery) {

@@ -1,13 +1,12 @@
 package quire.feature.queues.delivery;
 
-import it.unimi.dsi.fastutil.longs.LongList;
-
-import quire.feature.queues.state.Fate;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.stream.LongStream;
-import quire.model.OffsetGaps;
+import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.OffsetMap;
 import quire.feature.queues.state.Range;
+import quire.model.OffsetGaps;
 import quire.model.Ticks;
 
 /**
@@ -34,7 +33,8 @@ public record Visibility(Deliveries queue) {
     /** Returns the offset that it got to. */
     private long collect(LongList offsets, int most, long from, long to, long nowMillis) {
         long reached = from;
-        while (offsets.size() < most && queue.usual.ready.firstWithin(reached, to) instanceof OffsetMap.Run<Integer> run) {
+        while (offsets.size() < most
+                && queue.usual.ready.firstWithin(reached, to) instanceof OffsetMap.Run<Integer> run) {
             if (queue.settings().isLast(run.value())) {
                 replace(new Range(run.from(), run.to(), Fate.EXHAUSTED, run.value(), 0), nowMillis);
             } else {

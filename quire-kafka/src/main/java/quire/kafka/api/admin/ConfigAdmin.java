@@ -164,7 +164,7 @@ public record ConfigAdmin(PartitionLocator locator, KafkaConfig config) {
         Map<String, String> set = new HashMap<>();
         resource.configs().forEach(setting -> TopicSettings.put(set, setting.name(), setting.value()));
         TopicSettings.requireConsistent(set);
- TopicSettings.requireFitFor(topic, set);
+        TopicSettings.requireFitFor(topic, set);
         List<String> unset = TopicSettings.ALL.stream()
                 .filter(setting -> !set.containsKey(setting.name()))
                 .map(KafkaSetting::name)
@@ -229,7 +229,7 @@ public record ConfigAdmin(PartitionLocator locator, KafkaConfig config) {
         unset.forEach(result::remove);
         result.putAll(set);
         TopicSettings.requireFitFor(topic, result);
- // Earlier releases took any two lags, and such a topic's other settings can still be changed.
+        // Earlier releases took any two lags, and such a topic's other settings can still be changed.
         if (set.containsKey(CleanupPolicy.MIN_LAG_MS) || set.containsKey(CleanupPolicy.MAX_LAG_MS)) {
             TopicSettings.requireConsistent(result);
         }

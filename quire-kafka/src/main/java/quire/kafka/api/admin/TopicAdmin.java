@@ -1,7 +1,5 @@
 package quire.kafka.api.admin;
 
-import quire.feature.queues.SqsTopics;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +25,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.apache.kafka.common.resource.ResourceType;
+import quire.feature.queues.SqsTopics;
 import quire.kafka.Caller;
 import quire.kafka.InternalTopics;
 import quire.kafka.KafkaConfig;

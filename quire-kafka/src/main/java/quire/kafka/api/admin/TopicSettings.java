@@ -1,7 +1,5 @@
 package quire.kafka.api.admin;
 
-import quire.feature.queues.SqsTopics;
-
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +14,7 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.jspecify.annotations.Nullable;
+import quire.feature.queues.SqsTopics;
 import quire.kafka.batch.BatchRules;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.CleanupPolicy;

@@ -40,9 +40,9 @@ public enum Attack {
     SILENT_CROWD(8000),
     HELLO_CROWD(8000),
     SQS_SMALL_REQUESTS(1000),
- SQS_LARGE_MESSAGES(200),
- SQS_WITHOUT_A_KEY(1000),
- GENERATED(200),
+    SQS_LARGE_MESSAGES(200),
+    SQS_WITHOUT_A_KEY(1000),
+    GENERATED(200),
     /** Last, since the disks stay full. */
     FILLING_DISKS(100);
 
@@ -78,7 +78,10 @@ public enum Attack {
                             ABANDONED_SEARCHES,
                             INFLATING_BATCHES,
                             LARGEST_MESSAGES,
-                            LARGE_OFFSET_METADATA, SQS_SMALL_REQUESTS, SQS_LARGE_MESSAGES, TOPIC_CHURN -> tally.containsKey(Attacker.SERVED);
+                            LARGE_OFFSET_METADATA,
+                            SQS_SMALL_REQUESTS,
+                            SQS_LARGE_MESSAGES,
+                            TOPIC_CHURN -> tally.containsKey(Attacker.SERVED);
                     case FILLING_DISKS -> tally.containsKey(Errors.KAFKA_STORAGE_ERROR.name());
                     default ->
                         tally.entrySet().stream()

@@ -1,22 +1,23 @@
 package quire.system.neighbours.attack;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import quire.security.AccessKey;
-import quire.system.Await;
-import quire.system.sqs.BareSqsClient;
-import java.util.Base64;
-import quire.security.ClientLogin;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.net.http.HttpClient;
+
 import java.io.IOException;
-import javax.net.ssl.SSLContext;
-import quire.http.Json;
-import java.util.Objects;
-import quire.security.Pem;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Objects;
+import javax.net.ssl.SSLContext;
+import quire.http.Json;
+import quire.security.AccessKey;
+import quire.security.ClientLogin;
+import quire.security.Pem;
+import quire.system.Await;
+import quire.system.sqs.BareSqsClient;
 
 /** Floods of SQS's API. */
 final class SqsAttacks {
@@ -37,11 +38,15 @@ final class SqsAttacks {
         ClientLogin login = attacker.dialler.login();
         this.tls = Pem.trusting(Files.readString(Objects.requireNonNull(login.authorities())));
         String pair = Base64.getEncoder().encodeToString((login.name() + ":" + login.password()).getBytes(UTF_8));
-        var request = HttpRequest.newBuilder(URI.create("https://127.0.0.1:%d/api/access-key?name=%s".formatted(attacker.dialler.port(0) + Attack.HTTP_PORT, login.name())))
+        var request = HttpRequest.newBuilder(URI.create("https://127.0.0.1:%d/api/access-key?name=%s"
+                        .formatted(attacker.dialler.port(0) + Attack.HTTP_PORT, login.name())))
                 .headers("Authorization", "Basic " + pair, "Content-Type", Json.TYPE)
                 .POST(HttpRequest.BodyPublishers.noBody());
         try (HttpClient http = HttpClient.newBuilder().sslContext(tls).build()) {
-            this.key = Json.read(http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray()).body(), AccessKey.class);
+            this.key = Json.read(
+                    http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+                            .body(),
+                    AccessKey.class);
         }
         try (var client = new BareSqsClient(attacker.dialler.port(0), key, tls)) {
             client.call("CreateQueue", "{\"QueueName\":\"jobs\"}").checked();
@@ -69,7 +74,10 @@ final class SqsAttacks {
     void withoutAKey() {
         repeat(32, new AccessKey("nobody-0123456789abcdef", "guess"), client -> ask(client, "ReceiveMessage", RECEIVE));
         repeat(32, new AccessKey(key.accessKeyId(), "guess"), client -> ask(client, "ReceiveMessage", RECEIVE));
-        repeat(8, new AccessKey("nobody-0123456789abcdef", "guess"), client -> ask(client, "SendMessage", LARGEST_SEND));
+        repeat(
+                8,
+                new AccessKey("nobody-0123456789abcdef", "guess"),
+                client -> ask(client, "SendMessage", LARGEST_SEND));
     }
 
     private void repeat(int connectionsToEachNode, AccessKey signer, Step step) {
