@@ -36,6 +36,7 @@ import quire.feature.tiering.object.ObjectWriter;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.read.TierVerifier.Cursor;
 import quire.feature.tiering.state.Run;
+import quire.feature.tiering.state.TierEntry;
 import quire.feature.tiering.state.Tiers;
 import quire.feature.tiering.status.TierInspector;
 import quire.model.OffsetRange;
@@ -83,6 +84,25 @@ class BackupTest {
         assertThat(cluster.administer(new AdminCommand.CreateTopic("early.bird", 1, Map.of(), 1))
                         .message())
                 .contains("is being restored");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void noBackupNamesAnUploadThatHasNotBeenReadBack(int seed) {
+        SimulatedCluster old = start(seed, 3);
+        SimulatedPartition orders = old.createPartition("shop.orders");
+        write(orders);
+        old.runFor(ofSeconds(3));
+        old.bucketWatch().listen((_, entry) -> {
+            if (entry instanceof TierEntry.Tiered tiered) {
+                old.bucketWatch().flipBitOf(tiered.extents());
+                old.bucket().refuse(key -> ObjectName.parse(key).isPresent());
+            }
+        });
+        write(orders);
+        old.runFor(ofSeconds(3));
+
+        assertThat(readAll(restore(old, Long.MAX_VALUE, seed), "shop.orders")).containsOnlyKeys(0L);
     }
 
     private static SimulatedCluster restore(SimulatedCluster old, long asOfMillis, long seed) {

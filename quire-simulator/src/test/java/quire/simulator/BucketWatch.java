@@ -48,6 +48,9 @@ public final class BucketWatch {
     private final Map<Run, List<Extent>> runs = new HashMap<>();
     private final Set<Extent> verified = new HashSet<>();
 
+    /** The directory of each upload that was committed before its proof. */
+    private final Map<ObjectName, List<Extent>> provenLater = new HashMap<>();
+
     /** By journal, the keys that its committed map names. */
     private final Map<Integer, Set<String>> named = new HashMap<>();
 
@@ -85,7 +88,7 @@ public final class BucketWatch {
     }
 
     /** It hears of each entry of tiering, once that has committed and been checked. */
-    void listen(BiConsumer<SimulatedNode, Payload> onCommitted) {
+    public void listen(BiConsumer<SimulatedNode, Payload> onCommitted) {
         listener = listener.andThen(onCommitted);
     }
 
@@ -104,6 +107,17 @@ public final class BucketWatch {
         }
     }
 
+    /** One bit of an upload's first extent is stored wrongly, which only a whole read shows. */
+    public void flipBitOf(List<Extent> directory) {
+        String key = keyOf(directory.getFirst());
+        world.note(() -> "FAULT the bucket flips a bit of " + key);
+        if (cluster.bucket().objects().get(key) instanceof byte[] bytes && spoiled.putIfAbsent(key, bytes) == null) {
+            byte[] flipped = bytes.clone();
+            flipped[directory.getFirst().place().position() + 1] ^= 1;
+            cluster.bucket().objects().put(key, flipped);
+        }
+    }
+
     boolean hasSpoiledAny() {
         return !spoiled.isEmpty();
     }
@@ -119,10 +133,18 @@ public final class BucketWatch {
             case TierEntry.Tiered tiered -> {
                 List<Extent> extents = tiered.extents();
                 if (state.machine(Tiers.TYPE).map().recent().contains(extents)) {
-                    extents.forEach(extent -> verify(leader, extent));
+                    if (tiered.isUnproven()) {
+                        provenLater.put(Extent.objectOf(extents), extents);
+                    } else {
+                        extents.forEach(extent -> verify(leader, extent));
+                    }
                     named.computeIfAbsent(journal, _ -> new HashSet<>()).add(keyOf(extents.getFirst()));
                 }
             }
+            case TierEntry.Proven(var object) ->
+                provenLater.getOrDefault(object, List.of()).stream()
+                        .filter(extent -> named.getOrDefault(journal, Set.of()).contains(object.key()) && !spoiled.containsKey(object.key()))
+                        .forEach(extent -> verify(leader, extent));
             case TierEntry.MapChanged _, TierEntry.MapRebuilt _, Payload.Evictions _ ->
                 named.put(journal, check(leader, journal, state));
             case TierEntry.ObjectsDeleted _ -> {}
@@ -143,6 +165,7 @@ public final class BucketWatch {
                 .map(run -> run.object().key())
                 .collect(Collectors.toCollection(HashSet::new));
         Map<Long, Long> reached = new HashMap<>();
+        Set<ObjectName> unproven = tiers.proofs().unprovenObjects().collect(Collectors.toSet());
         long storedBytes = 0;
         for (Extent extent : extentsOf(tiers.map())) {
             Span span = extent.span();
@@ -153,8 +176,12 @@ public final class BucketWatch {
                 if (before == null ? span.baseOffset() > piece.startOffset() : span.baseOffset() != before) {
                     throw world.violation("journal %d's map has a gap or an overlap before %s", journal, extent);
                 }
-                if (Math.max(span.baseOffset(), piece.startOffset()) < piece.localStart()
-                        || !spoiled.containsKey(keyOf(extent))) {
+                boolean isEvicted = Math.max(span.baseOffset(), piece.startOffset()) < piece.localStart();
+                boolean isUnproven = unproven.contains(extent.place().object());
+                if (isEvicted && isUnproven && !cluster.invariants.journal(journal).forfeited) {
+                    throw world.violation("journal %d has evicted the unproven %s", journal, extent);
+                }
+                if (isEvicted || !(isUnproven || spoiled.containsKey(keyOf(extent)))) {
                     verify(leader, extent);
                 }
             }

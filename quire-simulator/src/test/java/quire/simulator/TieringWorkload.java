@@ -131,8 +131,15 @@ final class TieringWorkload implements Workload {
 
     private void onCommitted(SimulatedNode leader, Payload entry) {
         switch (entry) {
-            case TierEntry.Tiered tiered ->
-                perhapsSpoil(tiered.extents().getFirst().place().object(), Situation.OBJECT_LOST_BEFORE_ITS_EVICTION);
+            case TierEntry.Tiered tiered -> {
+                if (isActive && losses.chance(losing / 2)) {
+                    cluster.bucketWatch().flipBitOf(tiered.extents());
+                    world.reachIf(tiered.isUnproven(), Situation.OBJECT_DAMAGED_BEFORE_ITS_PROOF);
+                } else {
+                    perhapsSpoil(Extent.objectOf(tiered.extents()), Situation.OBJECT_LOST_BEFORE_ITS_EVICTION);
+                }
+            }
+            case TierEntry.Proven(var object) -> perhapsSpoil(object, Situation.OBJECT_LOST_AFTER_ITS_PROOF);
             case TierEntry.MapChanged change -> {
                 world.reachIf(change.addedBytes() < 0, Situation.DEAD_BYTES_LEAVE_A_MAP);
                 change.addedRuns().forEach(added -> perhapsSpoil(added.object(), Situation.RUN_OF_A_MAP_LOST));
@@ -190,6 +197,7 @@ final class TieringWorkload implements Workload {
         }
         if (!tiers.map().recent().isEmpty()
                 || !tiers.retirements().waiting().isEmpty()
+                || !tiers.proofs().unproven().isEmpty()
                 || tiers.lacksEvictedBatches()
                 || tiers.map().runs().stream()
                         .anyMatch(each ->

@@ -25,6 +25,7 @@ import quire.model.entry.Payload;
 import quire.model.entry.SealedPiece;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Topic;
+import quire.partition.JournalState;
 import quire.partition.Partition;
 
 /**
@@ -165,15 +166,18 @@ public final class DamageTrimmer {
         });
     }
 
-    /** Nothing need be given up of the damaged batches that the bucket has. Any others are reported again. */
+    /** Nothing need be given up of the damaged batches that the bucket is known to have. Any others are reported again. */
     private boolean evictIfTiered(OffsetRange damaged) {
-        Tiers.TieredEnd end = journal.replica().state().machine(Tiers.TYPE).endOf(damaged.partitionId());
-        if (end.offset() <= damaged.from() || !(currentLog.get() instanceof LeaderLog log)) {
+        JournalState state = journal.replica().state();
+        if (!(state.partition(damaged.partitionId()) instanceof Partition held)) {
             return false;
         }
-        if (CopySource.comingStarts(journal.replica()).getOrDefault(damaged.partitionId(), 0L) < end.offset()) {
-            log.appendEvenIfClosed(new Payload.Evictions(
-                    List.of(new Payload.Eviction(damaged.partitionId(), end.offset(), end.bytesBefore()))));
+        Payload.Eviction eviction = state.machine(Tiers.TYPE).upToUnproven(held);
+        if (eviction.localStart() <= damaged.from() || !(currentLog.get() instanceof LeaderLog log)) {
+            return false;
+        }
+        if (CopySource.comingStarts(journal.replica()).getOrDefault(damaged.partitionId(), 0L) < eviction.localStart()) {
+            log.appendEvenIfClosed(new Payload.Evictions(List.of(eviction)));
         }
         return true;
     }

@@ -57,6 +57,17 @@ class ReadBackTest {
     }
 
     @Test
+    void oneGetShowsThatAnObjectIsCutShort() {
+        written.store(service).join();
+        long gets = bucket.gets();
+        assertThat(new ReadBack(service).lastFrameOf(written.extents())).isCompleted();
+        assertThat(bucket.gets()).isEqualTo(gets + 1);
+
+        bucket.objects().computeIfPresent(key, (_, bytes) -> Arrays.copyOf(bytes, written.extents().getLast().place().end() - 1));
+        assertThat(new ReadBack(service).lastFrameOf(written.extents())).isCompletedExceptionally();
+    }
+
+    @Test
     void oneWrongByteAnywhereFailsTheUploadAndAnywhereInAnExtentFailsTheLaterCheck() {
         IntStream.iterate(0, position -> position < written.object().sizeBytes(), position -> position + 7)
                 .forEach(position -> {
@@ -69,6 +80,9 @@ class ReadBackTest {
                             .isEqualTo(written.extents().stream()
                                     .map(Extent::place)
                                     .anyMatch(place -> place.position() <= position && position < place.end()));
+                    assertThat(new ReadBack(service).object(written.extents()).isCompletedExceptionally())
+                            .as("the proof covers all but the heading, which nothing reads")
+                            .isEqualTo(position >= written.extents().getFirst().place().position());
                 });
     }
 }

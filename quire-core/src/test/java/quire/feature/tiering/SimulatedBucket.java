@@ -61,6 +61,7 @@ public final class SimulatedBucket implements Bucket {
 
     private boolean refusesVersions;
     private long gets;
+    private long bytesAskedFor;
     private long puts;
 
     public SimulatedBucket(RandomGenerator random, Executor carrier) {
@@ -137,6 +138,10 @@ public final class SimulatedBucket implements Bucket {
         return puts;
     }
 
+    public long bytesAskedFor() {
+        return bytesAskedFor;
+    }
+
     public long gets() {
         return gets;
     }
@@ -181,6 +186,7 @@ public final class SimulatedBucket implements Bucket {
     @Override
     public CompletableFuture<ByteBuffer> get(String key, long position, int length, Buffers buffers) {
         gets++;
+        bytesAskedFor += length;
         return download(key, position, length)
                 .thenApply(bytes -> buffers.take(length).put(bytes).flip());
     }

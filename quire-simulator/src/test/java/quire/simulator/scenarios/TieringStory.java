@@ -15,6 +15,7 @@ import quire.feature.tiering.SimulatedBucket;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.state.Tiers;
 import quire.partition.JournalState;
+import quire.simulator.Blueprint;
 import quire.simulator.BucketWatch;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
@@ -42,8 +43,11 @@ abstract class TieringStory {
     }
 
     TieringStory(Duration local, IntFunction<StoreConfig> stores) {
-        cluster = SimulatedCluster.withNodes(6)
-                .stores(stores)
+        this(SimulatedCluster.withNodes(6).stores(stores), local);
+    }
+
+    TieringStory(Blueprint sixNodes, Duration local) {
+        cluster = sixNodes
                 .bucket(new BucketSettings(local.toMillis(), UPLOAD.toMillis(), OBJECT_BYTES, 2 << 10, 1 << 20))
                 .start();
         bucket = cluster.bucket();
@@ -92,7 +96,7 @@ abstract class TieringStory {
     }
 
     void awaitUploaded() {
-        await(() -> tiers().liveBytes() == state().retainedBytes(), ofSeconds(10));
+        await(() -> tiers().liveBytes() == state().retainedBytes() && tiers().proofs().unproven().isEmpty(), ofSeconds(10));
     }
 
     void awaitEvicted() {

@@ -303,13 +303,18 @@ final class JournalBackups {
         LongUnaryOperator completeMillis = lackedSinceMillis -> lackedSinceMillis == Long.MAX_VALUE
                 ? ledAtMillis
                 : Math.min(ledAtMillis, Math.max(stillCompleteMillis, readings.at(lackedSinceMillis)));
+        CompletableFuture<Void> proven = node.service(UploadService.class).whenProven(journal.id());
         return WatchedFuture.supplyAsync(
                         () -> new ManifestDraft(snapshot, bucket.settings(), completeMillis, before), bucket.worker())
-                .thenComposeAsync(draft -> write(name, version, draft, nameBefore), bucket.worker());
+                .thenComposeAsync(draft -> write(name, version, draft, nameBefore, proven), bucket.worker());
     }
 
-    /** For the bucket's worker. */
-    private CompletableFuture<Void> write(BackupName name, long version, ManifestDraft draft, BackupName nameBefore) {
+    /**
+     * For the bucket's worker.
+     *
+     * @param proven completes once all the uploads that the draft names have been read back
+     */
+    private CompletableFuture<Void> write(BackupName name, long version, ManifestDraft draft, BackupName nameBefore, CompletableFuture<Void> proven) {
         List<ManifestDraft.Uncopied> missing = draft.missing();
         var copier = new PieceCopier(bucket, journal.replica(), this::newName, name.steadyMillis(), missing);
         long endNanos = node.elapsedNanos() + TimeUnit.MILLISECONDS.toNanos(times.copyingMillis());
@@ -325,7 +330,7 @@ final class JournalBackups {
                                         bucket.bucket(),
                                         node.cluster().restoration().sources())),
                         bucket.worker())
-                .thenCompose(manifest -> folder.write(name, manifest::write)
+                .thenCompose(manifest -> proven.thenComposeAsync(_ -> folder.write(name, manifest::write), bucket.worker())
                         .thenApply(written -> new BackupFolder.Found<>(written, manifest.legacy())))
                 .whenCompleteAsync(
                         (written, _) -> {

@@ -26,7 +26,7 @@ import quire.spi.ByteRanges;
  */
 public final class Envelope {
     private static final int VERSION = 1;
-    private static final int FOOTER_BYTES = 6 + Place.CHECKSUM_BYTES;
+    static final int FOOTER_BYTES = 6 + Place.CHECKSUM_BYTES;
 
     /** Each part is as large as all before it, within these bounds, so a small object takes little memory. */
     private static final int LEAST_PART_BYTES = 1 << 10;

@@ -31,6 +31,11 @@ public record Extent(PieceKey piece, Span span, Place place, int tableBytes) {
         return new Extent(piece, ZERO.span, ZERO.place, 0);
     }
 
+    /** @param extents some of one object */
+    public static ObjectName objectOf(List<Extent> extents) {
+        return extents.getFirst().place.object();
+    }
+
     public boolean isBlock() {
         return tableBytes == 0;
     }

@@ -85,6 +85,22 @@ public final class ObjectReader {
                         : completedFuture(List.of()));
     }
 
+    /** Checks with one GET that an object ends in this directory and its footer, without which no lost map could be made anew. */
+    CompletableFuture<Void> checkDirectory(List<Extent> expected) {
+        Place last = expected.getLast().place();
+        int length = Extent.encode(expected).remaining() + Place.CHECKSUM_BYTES + Envelope.FOOTER_BYTES;
+        var tail = new Place(last.object(), last.end(), length);
+        return tail.download(bucket)
+                .thenCompose(bytes -> new ObjectReader((_, position, count) ->
+                                completedFuture(tail.slice(new Place(tail.object(), (int) position, count), bytes)))
+                        .directory(tail.object(), tail.end()))
+                .thenAccept(found -> {
+                    if (!found.equals(expected)) {
+                        throw tail.damaged("has another directory than the map");
+                    }
+                });
+    }
+
     private static List<Extent> blocksIn(Extent extent, ByteBuffer table) {
         List<Extent> blocks = Extent.decode(table);
         Span found = null;

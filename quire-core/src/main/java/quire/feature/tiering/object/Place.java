@@ -59,6 +59,14 @@ public record Place(ObjectName object, int position, int length) {
         return contents;
     }
 
+    /** A part of this range, out of its bytes. */
+    ByteBuffer slice(Place part, ByteBuffer bytes) {
+        if (part.position < position || part.end() > end()) {
+            throw part.damaged("lies outside " + this);
+        }
+        return bytes.slice(part.position - position, part.length);
+    }
+
     private int checksum(ByteBuffer contents) {
         CRC32C crc = startChecksum(object, position);
         crc.update(contents.duplicate());

@@ -4,6 +4,7 @@ import static quire.model.WatchedFuture.completedFuture;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,9 +14,10 @@ import quire.spi.Bucket;
 
 /** Shows that the bucket gives back what was written. It downloads into pooled buffers, and keeps nothing. */
 public record ReadBack(BucketService service, Bucket bucket) {
-    private static final int MAX_BLOCKS_PER_GET = 4;
+    private static final int MAX_BLOCKS_PER_GET = 8;
     private static final int LEAST_GETS_PER_OBJECT = 4;
-    private static final int COMPARISONS_AT_ONCE = 4;
+    private static final int COMPARISONS_AT_ONCE = 2;
+    private static final Comparator<Extent> BY_POSITION = Comparator.comparingInt(extent -> extent.place().position());
 
     /** From the cluster's own prefix, and those that it was restored from. */
     public ReadBack(BucketService service) {
@@ -70,6 +72,12 @@ public record ReadBack(BucketService service, Bucket bucket) {
         return done;
     }
 
+    /** The proof of an upload: all its extents as a reader will find them, and its own directory. */
+    public CompletableFuture<Void> object(List<Extent> directory) {
+        return service.checked(bucket, from -> new ObjectReader(from).checkDirectory(directory))
+                .thenCompose(_ -> extents(directory));
+    }
+
     public CompletableFuture<Void> lastBlockOf(Extent extent) {
         return service.checked(bucket, from -> {
             var reader = new ObjectReader(from);
@@ -77,10 +85,20 @@ public record ReadBack(BucketService service, Bucket bucket) {
         });
     }
 
+    /** One small GET, of the last frame of some extents of one object. It shows that the object is still there, and not cut short. */
+    public CompletableFuture<Void> lastFrameOf(List<Extent> extents) {
+        Extent last = Collections.max(extents, BY_POSITION);
+        return service.checked(
+                bucket,
+                from -> last.isBlock()
+                        ? new ObjectReader(from).checkAdjacent(List.of(last))
+                        : new ObjectReader(from).blocks(last).thenAccept(_ -> {}));
+    }
+
     private List<List<Extent>> inGets(List<Extent> extents) {
         List<List<Extent>> gets = new ArrayList<>();
         extents.stream()
-                .sorted(Comparator.comparingInt(extent -> extent.place().position()))
+                .sorted(BY_POSITION)
                 .forEachOrdered(extent -> {
                     if (gets.isEmpty()
                             || extent.place().end()

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import quire.feature.tiering.object.Extent;
+import quire.feature.tiering.object.ObjectName;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Kinds;
@@ -13,14 +14,19 @@ import quire.model.entry.FeaturePayload;
 /** The entries of {@link Tiers}. Evictions are the core's, since the store acts on them. */
 public sealed interface TierEntry extends FeaturePayload {
     /**
-     * An object has been uploaded and read back. It counts whole or not at all.
+     * An object has been uploaded. It counts whole or not at all.
      *
      * @param directory its extents, encoded
+     * @param isUnproven whether it has yet to be read back: see {@link Proofs}
      */
     @SuppressWarnings("ArrayRecordComponent")
-    record Tiered(byte[] directory) implements TierEntry {
+    record Tiered(byte[] directory, @Since(3) boolean isUnproven) implements TierEntry {
         public static Tiered of(List<Extent> extents) {
-            return new Tiered(Extent.encode(extents).array());
+            return new Tiered(Extent.encode(extents).array(), false);
+        }
+
+        public static Tiered unproven(List<Extent> extents) {
+            return new Tiered(Extent.encode(extents).array(), true);
         }
 
         public List<Extent> extents() {
@@ -29,17 +35,34 @@ public sealed interface TierEntry extends FeaturePayload {
 
         @Override
         public int fieldBytes() {
-            return directory.length;
+            return directory.length + 1;
         }
 
         @Override
         public boolean equals(Object other) {
-            return other instanceof Tiered(byte[] theirs) && Arrays.equals(directory, theirs);
+            return other instanceof Tiered that && Arrays.equals(directory, that.directory) && isUnproven == that.isUnproven;
         }
 
         @Override
         public int hashCode() {
             return Arrays.hashCode(directory);
+        }
+
+        void write(ByteWriter out) {
+            out.bytes(directory).bool(isUnproven);
+        }
+
+        static Tiered read(ByteReader in) {
+            return new Tiered(in.bytes(), in.bool());
+        }
+    }
+
+    /** The bucket has given back all that this object's directory lists, and the directory itself. */
+    @Since(3)
+    record Proven(ObjectName object) implements TierEntry {
+        @Override
+        public int fieldBytes() {
+            return 36;
         }
     }
 
@@ -51,6 +74,7 @@ public sealed interface TierEntry extends FeaturePayload {
      * @param keptRuns how many of the oldest stay
      * @param addedBytes how much larger the extents are in all, or less than 0
      * @param retiredEnd how many objects have ever been {@linkplain Retirements retired}, with those that the new runs add
+     * @param retiredUnproven those of them that were waiting for their proofs
      */
     record MapChanged(
             long follows,
@@ -59,11 +83,12 @@ public sealed interface TierEntry extends FeaturePayload {
             List<Run> addedRuns,
             long addedBytes,
             long retiredEnd,
-            PassMarks marks)
+            PassMarks marks,
+            @Since(3) List<ObjectName> retiredUnproven)
             implements TierEntry {
         @Override
         public int fieldBytes() {
-            return 72 + 68 * addedRuns.size();
+            return 76 + 68 * addedRuns.size() + 36 * retiredUnproven.size();
         }
 
         void write(ByteWriter out) {
@@ -73,7 +98,8 @@ public sealed interface TierEntry extends FeaturePayload {
                     .structs(addedRuns, Run::write)
                     .int64(addedBytes)
                     .int64(retiredEnd)
-                    .struct(marks, PassMarks::write);
+                    .struct(marks, PassMarks::write)
+                    .structs(retiredUnproven, ObjectName::write);
         }
 
         static MapChanged read(ByteReader in) {
@@ -84,7 +110,8 @@ public sealed interface TierEntry extends FeaturePayload {
                     in.structs(Run::read),
                     in.int64(),
                     in.int64(),
-                    in.struct(PassMarks::read));
+                    in.struct(PassMarks::read),
+                    in.structs(ObjectName::read));
         }
     }
 
@@ -167,7 +194,7 @@ public sealed interface TierEntry extends FeaturePayload {
     }
 
     Kinds<FeaturePayload> KINDS = new Kinds<FeaturePayload>("journal entry")
-            .add(96, Tiered.class, (m, out) -> out.bytes(m.directory()), in -> new Tiered(in.bytes()))
+            .add(96, Tiered.class, Tiered::write, Tiered::read)
             .add(97, MapChanged.class, MapChanged::write, MapChanged::read)
             .add(98, ObjectsDeleted.class, (m, out) -> out.int64(m.end()), in -> new ObjectsDeleted(in.int64()))
             .add(
@@ -182,12 +209,17 @@ public sealed interface TierEntry extends FeaturePayload {
                     RestoredExtents.class,
                     (m, out) -> out.int32(m.index())
                             .bool(m.areCopies())
-                            .struct(m.extents(), (each, o) -> o.bytes(each.directory())),
-                    in -> new RestoredExtents(in.int32(), in.bool(), in.struct(i -> new Tiered(i.bytes()))))
+                            .struct(m.extents(), Tiered::write),
+                    in -> new RestoredExtents(in.int32(), in.bool(), in.struct(Tiered::read)))
             .add(105, Restored.class, Restored::write, Restored::read)
             .add(
                     106,
                     Evicting.class,
                     (m, out) -> out.structs(m.spans(), PieceSpan::write),
-                    in -> new Evicting(in.structs(PieceSpan::read)));
+                    in -> new Evicting(in.structs(PieceSpan::read)))
+            .add(
+                    107,
+                    Proven.class,
+                    (m, out) -> out.struct(m.object(), ObjectName::write),
+                    in -> new Proven(in.struct(ObjectName::read)));
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import quire.feature.tiering.object.Extent;
+import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.object.Span;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -32,11 +33,12 @@ import quire.spi.StateMachineType;
  * lacks evicted (1)
  * live bytes    (8), whether or not the rest has changed
  * rebuilt at    (8), likewise
+ * proofs        a Proofs, if the rest has changed
  * </pre>
  */
 public final class Tiers implements JournalStateMachine {
     public static final StateMachineType<Tiers> TYPE =
-            new StateMachineType<>(6, TierEntry.KINDS, List.of(TieredEnd.class, Retirements.class), Tiers::new);
+            new StateMachineType<>(6, TierEntry.KINDS, List.of(TieredEnd.class, Retirements.class, Proofs.class), Tiers::new);
 
     /**
      * Where a piece's batches in the bucket end.
@@ -64,6 +66,7 @@ public final class Tiers implements JournalStateMachine {
     private volatile TierMap map = TierMap.EMPTY;
     private Retirements retirements = Retirements.NONE;
     private PassMarks marks = PassMarks.NONE;
+    private Proofs proofs = Proofs.NONE;
     private long uploadedBytes;
     private long storedBytes;
     private long liveBytes;
@@ -95,6 +98,21 @@ public final class Tiers implements JournalStateMachine {
 
     public PassMarks marks() {
         return marks;
+    }
+
+    public Proofs proofs() {
+        return proofs;
+    }
+
+    /** The eviction of all the piece's batches in the bucket, up to the first in an unproven object. */
+    public Payload.Eviction upToUnproven(PieceView piece) {
+        PieceKey key = PieceKey.of(piece);
+        TieredEnd end = endOf(piece.id());
+        return proofs.unprovenExtents()
+                .filter(extent -> extent.piece().equals(key) && extent.span().endOffset() > piece.localStart())
+                .findFirst()
+                .map(extent -> new Payload.Eviction(piece.id(), extent.span().baseOffset(), extent.span().bytesBefore()))
+                .orElseGet(() -> new Payload.Eviction(piece.id(), end.offset(), end.bytesBefore()));
     }
 
     /** The size of the batches that are both in the bucket and on the disks. */
@@ -150,7 +168,8 @@ public final class Tiers implements JournalStateMachine {
         }
         isChanged = true;
         switch (payload) {
-            case TierEntry.Tiered tiered -> add(tiered.extents(), entry.epoch());
+            case TierEntry.Tiered tiered -> add(tiered, entry.epoch());
+            case TierEntry.Proven(var object) -> proofs = proofs.without(List.of(object));
             case TierEntry.MapChanged change -> change(change, entry);
             case TierEntry.ObjectsDeleted(long end) -> retirements = retirements.deletedTo(end);
             case TierEntry.MapRebuilt rebuilt -> replaceMap(rebuilt, entry.position());
@@ -199,7 +218,8 @@ public final class Tiers implements JournalStateMachine {
     }
 
     /** An object counts only in its own epoch. So once that is over, one that isn't in the map never will be. */
-    private void add(List<Extent> directory, int epoch) {
+    private void add(TierEntry.Tiered upload, int epoch) {
+        List<Extent> directory = upload.extents();
         if (directory.isEmpty()
                 || directory.getFirst().place().object().epoch() != epoch
                 || !continuesEveryPiece(directory)) {
@@ -213,6 +233,7 @@ public final class Tiers implements JournalStateMachine {
             }
         }
         map = map.with(directory);
+        proofs = upload.isUnproven() ? proofs.withUnproven(directory) : proofs.withoutMark();
     }
 
     /** Only what has been trimmed may be left out. A deleted piece's extents are listed all the same, so that they get erased. */
@@ -242,6 +263,7 @@ public final class Tiers implements JournalStateMachine {
             retirements = retirements.with(
                     new Retirements.Stretch(change.retiredEnd(), entry.position(), entry.timeMillis()));
             marks = change.marks();
+            proofs = proofs.without(change.retiredUnproven());
         }
     }
 
@@ -256,6 +278,7 @@ public final class Tiers implements JournalStateMachine {
         storedBytes = rebuilt.storedBytes();
         retirements = retirements.deletedTo(retirements.end());
         marks = marks.withDeadBytes(0);
+        proofs = Proofs.NONE;
         lacksEvictedBatches = false;
         for (long id : pieces.keys().toLongArray()) {
             if (journal.partition(id) instanceof PieceView piece) {
@@ -318,13 +341,17 @@ public final class Tiers implements JournalStateMachine {
                     .bool(lacksEvictedBatches);
         }
         out.int64(liveBytes).int64(rebuiltPosition);
+        if (writesAll) {
+            out.struct(proofs, Proofs::write);
+        }
         isChanged &= scope == Scope.WHOLE;
     }
 
     @Override
     public void read(ByteReader in) {
         pieces.read(in);
-        if (in.bool()) {
+        boolean hasAll = in.bool();
+        if (hasAll) {
             map = in.struct(TierMap::read);
             retirements = in.struct(Retirements::read);
             marks = in.struct(PassMarks::read);
@@ -334,5 +361,8 @@ public final class Tiers implements JournalStateMachine {
         }
         liveBytes = in.int64();
         rebuiltPosition = in.int64();
+        if (hasAll) {
+            proofs = in.struct(Proofs::read);
+        }
     }
 }

@@ -18,9 +18,12 @@ final class BucketDamage {
 
     private static final int SEARCHES_FOR_A_LOST_OBJECT = 5;
 
+    /** An object that the bucket refuses so many times running, while it serves others, is as good as lost. */
+    private static final int REFUSALS_OF_A_LOST_OBJECT = 3;
+
     private final int journal;
 
-    /** Those that failed the check before an eviction, so that some of their batches are still on the disks. */
+    /** Those that failed their proofs or the check before an eviction, so that some of their batches are still on the disks. */
     private final Set<ObjectName> toUploadAgain = new LinkedHashSet<>();
 
     private Set<ObjectName> unreadable = Set.of();
@@ -38,6 +41,14 @@ final class BucketDamage {
         if (toUploadAgain.add(object) && !unreadable.contains(object)) {
             LOG.warn("The bucket has lost or damaged {}. What is still on the disks of it is uploaded again.", object);
         }
+    }
+
+    /** Returns whether it is given up as lost. */
+    boolean onRefused(ObjectName object, int timesRunning) {
+        if (timesRunning >= REFUSALS_OF_A_LOST_OBJECT) {
+            onCheckFailed(object);
+        }
+        return timesRunning >= REFUSALS_OF_A_LOST_OBJECT;
     }
 
     Set<ObjectName> toUploadAgain() {

@@ -10,13 +10,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import quire.feature.tiering.bucket.AtOnce;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.object.ReadBack;
 import quire.feature.tiering.object.Span;
+import quire.feature.tiering.state.Proofs;
 import quire.feature.tiering.state.Run;
 import quire.feature.tiering.state.TierMap;
 import quire.model.WatchedFuture;
@@ -24,19 +28,29 @@ import quire.spi.BucketException;
 import quire.spi.PieceView;
 
 /**
- * Finds the extents that are old enough to be evicted, and reads all of them back. It goes through the map as a reader will, so nothing
- * is evicted that the bucket hasn't just shown the way to.
+ * Finds the extents that are old enough to be evicted, and checks their objects. It goes through the map as a reader will, so nothing
+ * is evicted that the bucket hasn't just shown the way to. A proven object takes one small GET, and an unproven one waits. One that
+ * is older than the journal's mark is read whole.
  */
 final class EvictionRound {
     private static final int MAX_EXTENTS = 32_768;
 
-    /** So that a long backlog frees its space step by step. */
-    private static final int MAX_OBJECTS = 16;
+    private static final int MAX_OBJECTS = 256;
 
-    private static final int CHECKS_AT_ONCE = 4;
+    /** So that a long backlog frees its space step by step. */
+    private static final int MAX_READ_WHOLE = 16;
+
+    private static final int WHOLE_READS_AT_ONCE = 2;
+    private static final int SMALL_GETS_AT_ONCE = 16;
+
+    /** More than this look like an outage. */
+    private static final int REFUSALS_WITHOUT_DOUBT = 4;
 
     private final LeaderTerm term;
     private final TierMap map;
+    private final Proofs proofs;
+    private final Set<ObjectName> unproven;
+    private final int lossEpoch;
     private final long upToMillis;
     private final Set<Run> spentRuns;
 
@@ -44,6 +58,7 @@ final class EvictionRound {
     private final Map<PieceKey, List<Extent>> due = new LinkedHashMap<>();
 
     private final Map<ObjectName, List<Extent>> dueByObject = new LinkedHashMap<>();
+    private final Set<ObjectName> toReadWhole = new LinkedHashSet<>();
 
     /** Those for which the bucket gave an error, which says nothing of what it holds. */
     private final Set<ObjectName> refused = Collections.synchronizedSet(new LinkedHashSet<>());
@@ -58,12 +73,16 @@ final class EvictionRound {
     EvictionRound(LeaderTerm term, long upToMillis, Set<Run> spentRuns) {
         this.term = term;
         this.map = term.tiers().map();
+        this.proofs = term.tiers().proofs();
+        this.unproven = proofs.unprovenObjects().collect(Collectors.toSet());
+        this.lossEpoch = term.lossEpoch();
         this.upToMillis = upToMillis;
         this.spentRuns = spentRuns;
     }
 
     CompletableFuture<Void> run() {
         spentRuns.retainAll(map.runs());
+        var readBack = new ReadBack(term.bucket);
         return term.forEach(
                         map.runs().stream()
                                 .filter(run -> !spentRuns.contains(run))
@@ -72,12 +91,11 @@ final class EvictionRound {
                 .thenRunAsync(
                         () -> map.recent().forEach(directory -> directory.forEach(this::consider)),
                         term.bucket.worker())
-                .thenCompose(_ -> term.forEach(
-                        dueByObject.values().stream()
-                                .gather(Gatherers.windowFixed(CHECKS_AT_ONCE))
-                                .toList(),
-                        some -> WatchedFuture.allOf(
-                                some.stream().map(this::check).toArray(CompletableFuture<?>[]::new))))
+                .thenCompose(_ -> checkEach(
+                        dueByObject.keySet().stream().filter(object -> !toReadWhole.contains(object)).toList(),
+                        SMALL_GETS_AT_ONCE,
+                        readBack::lastFrameOf))
+                .thenCompose(_ -> checkEach(List.copyOf(toReadWhole), WHOLE_READS_AT_ONCE, readBack::extents))
                 .thenCompose(_ -> due.isEmpty() ? completedFuture(null) : term.bucket.confirmUsable());
     }
 
@@ -107,29 +125,45 @@ final class EvictionRound {
                 ? chain.getLast().span().endOffset()
                 : 0;
         ObjectName object = extent.place().object();
-        boolean isDue = span.lastMillis() <= upToMillis && span.baseOffset() <= Math.max(reached, localStart);
-        boolean fits =
-                dueExtents < MAX_EXTENTS && (dueByObject.size() < MAX_OBJECTS || dueByObject.containsKey(object));
+        boolean isDue = span.lastMillis() <= upToMillis
+                && span.baseOffset() <= Math.max(reached, localStart)
+                && !unproven.contains(object);
+        boolean fits = dueExtents < MAX_EXTENTS
+                && (dueByObject.containsKey(object)
+                        || (dueByObject.size() < MAX_OBJECTS && toReadWhole.size() < MAX_READ_WHOLE));
         isCutShort |= isDue && !fits;
         if (!isDue || !fits) {
             oldestLeftMillis = Math.min(oldestLeftMillis, span.lastMillis());
             return;
         }
         dueExtents++;
+        if (!dueByObject.containsKey(object) && !isProven(object)) {
+            toReadWhole.add(object);
+        }
         due.computeIfAbsent(extent.piece(), _ -> new ArrayList<>()).add(extent);
         dueByObject.computeIfAbsent(object, _ -> new ArrayList<>()).add(extent);
     }
 
-    private CompletableFuture<?> check(List<Extent> extents) {
-        return new ReadBack(term.bucket).extents(extents).exceptionallyCompose(failure -> {
-            if (!Failures.isLoss(failure) && !(Failures.cause(failure) instanceof BucketException)) {
-                return WatchedFuture.failedFuture(failure);
-            }
-            (Failures.isLoss(failure) ? lost : refused)
-                    .add(extents.getFirst().place().object());
-            // An outage ends the round.
-            return refused.size() > CHECKS_AT_ONCE ? term.bucket.confirmUsable() : completedFuture(null);
+    /** The entries that were lost may have retired an object, or found it damaged. So no proof outlasts an accepted loss. */
+    private boolean isProven(ObjectName object) {
+        return proofs.covers(object) && object.epoch() >= lossEpoch;
+    }
+
+    private CompletableFuture<Void> checkEach(
+            List<ObjectName> objects, int atOnce, Function<List<Extent>, CompletableFuture<Void>> check) {
+        return AtOnce.forEach(objects, atOnce, term.bucket.worker(), object -> {
+            term.requireLeading();
+            return check.apply(dueByObject.get(object)).exceptionallyCompose(failure -> onFailed(object, failure));
         });
+    }
+
+    private CompletableFuture<Void> onFailed(ObjectName object, Throwable failure) {
+        if (!Failures.isLoss(failure) && !(Failures.cause(failure) instanceof BucketException)) {
+            return WatchedFuture.failedFuture(failure);
+        }
+        (Failures.isLoss(failure) ? lost : refused).add(object);
+        // An outage ends the round.
+        return refused.size() > REFUSALS_WITHOUT_DOUBT ? term.bucket.confirmUsable() : completedFuture(null);
     }
 
     boolean isCutShort() {

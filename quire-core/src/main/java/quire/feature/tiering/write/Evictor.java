@@ -33,9 +33,6 @@ final class Evictor {
 
     private static final int PIECES_PER_ENTRY = 8192;
 
-    /** An object that the bucket refuses in so many rounds running, while it serves others, is as good as lost. */
-    private static final int REFUSALS_OF_A_LOST_OBJECT = 3;
-
     private final LeaderTerm term;
     private final BucketDamage damage;
     private final Job job;
@@ -157,23 +154,24 @@ final class Evictor {
                             oldestLocalMillis =
                                     Math.min(Math.min(lastRoundMillis, oldestNewMillis), round.oldestLeftMillis());
                             round.lost().forEach(damage::onCheckFailed);
-                            countRefusals(round.refused());
+                            boolean mayRefusalsPass = countRefusals(round.refused());
                             awaitsMending = !damage.unreadable().containsAll(damage.toUploadAgain());
                             Map<Long, Span> checked = round.checked();
                             isCutShort = (round.isCutShort() && !checked.isEmpty())
-                                    || refusals.values().stream().anyMatch(count -> count < REFUSALS_OF_A_LOST_OBJECT);
+                                    || mayRefusalsPass;
                             return commit(checked);
                         },
                         term.engine);
     }
 
-    private void countRefusals(Set<ObjectName> refused) {
+    /** Returns whether any of them is worth another try. */
+    private boolean countRefusals(Set<ObjectName> refused) {
         refusals.keySet().retainAll(refused);
+        boolean mayPass = false;
         for (ObjectName object : refused) {
-            if (refusals.merge(object, 1, Integer::sum) >= REFUSALS_OF_A_LOST_OBJECT) {
-                damage.onCheckFailed(object);
-            }
+            mayPass |= !damage.onRefused(object, refusals.merge(object, 1, Integer::sum));
         }
+        return mayPass;
     }
 
     private CompletableFuture<Void> commit(Map<Long, Span> checked) {

@@ -2,11 +2,16 @@ package quire.feature.tiering.write;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import quire.feature.tiering.object.Extent;
+import quire.feature.tiering.object.Span;
 import quire.feature.tiering.state.TierEntry;
 import quire.feature.tiering.state.Tiers;
 import quire.model.JournalMessage;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 import quire.model.entry.Entry;
 import quire.model.metadata.Member;
 import quire.partition.JournalState;
@@ -18,7 +23,7 @@ import quire.spi.JournalPart;
 final class JournalTiering implements JournalPart {
     private static final int ASK_EVERY_TICKS = Ticks.ofMillis(500);
 
-    private record Jobs(LeaderTerm term, Uploader uploader, Evictor evictor, MapUpkeep upkeep, BucketDamage damage) {}
+    private record Jobs(LeaderTerm term, Uploader uploader, Prover prover, Evictor evictor, MapUpkeep upkeep, BucketDamage damage) {}
 
     private final UploadService service;
     private final JournalContext journal;
@@ -35,6 +40,15 @@ final class JournalTiering implements JournalPart {
 
     long untieredSinceMillis(long pieceId) {
         return backlog.untieredSinceMillis(pieceId);
+    }
+
+    CompletableFuture<Void> whenProven() {
+        if (journal.replica().state().machine(Tiers.TYPE).proofs().unproven().isEmpty()) {
+            return WatchedFuture.completedFuture(null);
+        }
+        return jobs == null
+                ? WatchedFuture.failedFuture(new CancellationException("this node doesn't lead journal " + journal.id()))
+                : jobs.prover.whenAllAreRead();
     }
 
     void reconsiderTopics() {
@@ -86,7 +100,7 @@ final class JournalTiering implements JournalPart {
             var term = new LeaderTerm(service, journal, log);
             var damage = new BucketDamage(journal.id());
             jobs = new Jobs(
-                    term, new Uploader(term, backlog), new Evictor(term, damage), new MapUpkeep(term, damage), damage);
+                    term, new Uploader(term, backlog), new Prover(term, damage), new Evictor(term, damage), new MapUpkeep(term, damage), damage);
         }
     }
 
@@ -97,6 +111,7 @@ final class JournalTiering implements JournalPart {
         }
         if (service.bucket.mayWrite()) {
             led.uploader.tick(led.evictor.isSpaceShort());
+            led.prover.tick();
             led.upkeep.tick(led.evictor.isRunning());
         }
         // A new map is made to fit the local starts, so they must stand still meanwhile.
@@ -131,10 +146,14 @@ final class JournalTiering implements JournalPart {
         }
         Tiers tiers = jobs.term.tiers();
         long now = journal.nowMillis();
+        List<Span> unproven = tiers.proofs().unprovenExtents().map(Extent::span).toList();
+        long oldestMillis = unproven.stream()
+                .mapToLong(Span::firstMillis)
+                .reduce(Math.min(backlog.oldestMillis(), jobs.uploader.oldestMillis()), Math::min);
         return Optional.of(new UploadService.Progress(
                 journal.id(),
-                backlog.waitingBytes() + jobs.uploader.bytesInFlight(),
-                now - Math.min(now, Math.min(backlog.oldestMillis(), jobs.uploader.oldestMillis())),
+                backlog.waitingBytes() + jobs.uploader.bytesInFlight() + unproven.stream().mapToLong(Span::sizeBytes).sum(),
+                now - Math.min(now, oldestMillis),
                 tiers.storedBytes(),
                 tiers.liveBytes(),
                 tiers.retirements().end() - tiers.retirements().deletedEnd()));

@@ -80,6 +80,11 @@ final class LeaderTerm {
         return service.node.cluster().restoration();
     }
 
+    /** What was written in earlier epochs may belong to a history that has been lost. */
+    int lossEpoch() {
+        return Math.max(journal.row().lossEpoch(), service.node.cluster().lineage().era().number());
+    }
+
     /** Any thread may ask. */
     ObjectName newName() {
         return new ObjectName(clusterId(), journal.id(), epoch, epochId, service.nextSequence());

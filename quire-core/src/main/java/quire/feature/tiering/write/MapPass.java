@@ -150,11 +150,8 @@ final class MapPass {
     private boolean canNeverCount(ObjectName object) {
         boolean isClosed =
                 object.epoch() < term.epoch || (object.epoch() == term.epoch && object.sequence() < openSequence);
-        int lossEpoch = Math.max(
-                term.journal.row().lossEpoch(),
-                term.service.node.cluster().lineage().era().number());
         return object.clusterId() != term.clusterId()
-                || object.epoch() < Math.min(lossEpoch, term.epoch)
+                || object.epoch() < Math.min(term.lossEpoch(), term.epoch)
                 || (isClosed && term.state.epochId(object.epoch()) == object.epochId());
     }
 

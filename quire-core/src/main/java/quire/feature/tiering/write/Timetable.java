@@ -14,6 +14,11 @@ public record Timetable(long localMillis, long uploadMillis) {
         return Math.max(localMillis / 12, Math.min(uploadMillis, localMillis / 4));
     }
 
+    /** Five seconds until a proof that the bucket has refused is tried again. */
+    long retryMillis() {
+        return Math.max(2L * Ticks.MILLIS, uploadMillis / 60);
+    }
+
     /** Ten seconds stay local even in a hurry, so that consumers that keep up never meet the bucket. */
     long freshMillis() {
         return Math.min(10_000, Math.min(uploadMillis, localMillis));

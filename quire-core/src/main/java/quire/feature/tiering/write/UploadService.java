@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
@@ -27,7 +28,7 @@ public final class UploadService implements NodeService {
     /**
      * Of one journal that this node leads.
      *
-     * @param waitingBytes committed, to be tiered, and not yet in the bucket
+     * @param waitingBytes committed, to be tiered, and not yet uploaded and read back
      * @param waitedMillis the age of the oldest of those
      * @param storedBytes in the objects that count
      * @param liveBytes the part of those that is retained
@@ -39,6 +40,7 @@ public final class UploadService implements NodeService {
     final NodeContext node;
     final BucketService bucket;
     final Slots uploads;
+    final Slots proofs;
     final Slots checks;
     final Slots mapWrites;
     final Slots passes;
@@ -53,7 +55,9 @@ public final class UploadService implements NodeService {
     UploadService(NodeContext node) {
         this.node = node;
         this.bucket = node.service(BucketService.class);
-        this.uploads = new Slots(bucket.isSet() ? bucket.settings().uploadsAtOnce() : 0, node.engine());
+        int objectsAtOnce = bucket.isSet() ? bucket.settings().uploadsAtOnce() : 0;
+        this.uploads = new Slots(objectsAtOnce, node.engine());
+        this.proofs = new Slots(objectsAtOnce, node.engine());
         this.checks = new Slots(4, node.engine());
         this.mapWrites = new Slots(2, node.engine());
         this.passes = new Slots(1, node.engine());
@@ -122,6 +126,11 @@ public final class UploadService implements NodeService {
     /** No batch of the piece that waits for its upload is older than this journal time, which is {@code Long.MAX_VALUE} if none waits. For the engine thread. */
     public long untieredSinceMillis(int journal, long pieceId) {
         return Objects.requireNonNull(node.part(journal, JournalTiering.class)).untieredSinceMillis(pieceId);
+    }
+
+    /** Completes once every object that the journal's map names just now has been read back, and fails if one can't be. For the engine thread. */
+    public CompletableFuture<Void> whenProven(int journal) {
+        return Objects.requireNonNull(node.part(journal, JournalTiering.class)).whenProven();
     }
 
     /** For the engine thread. */

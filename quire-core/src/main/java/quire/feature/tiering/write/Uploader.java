@@ -18,7 +18,8 @@ import quire.model.Ticks;
 
 /**
  * Copies a journal's committed batches into objects. It fills one object at a time. Several may be on their way to the bucket, and
- * they are committed in order. One that fails is sent again, unchanged, until it can be read back.
+ * they are committed in order. One that fails is sent again, unchanged, until the bucket accepts it. The {@link Prover} reads it back after its
+ * commit. Before cluster version 3 there is no entry for that, so it is compared with what the bucket gives back before its commit.
  */
 final class Uploader {
     /** Keeps an object's entry under about 300 KB. */
@@ -27,6 +28,9 @@ final class Uploader {
     /** Bounds the journal's state while the map's runs can't be written. */
     private static final int MAX_RECENT_EXTENTS = 32_768;
 
+    /** The same while they can't be read back. */
+    private static final int MAX_UNPROVEN_OBJECTS = 128;
+
     /** About a millisecond of work, and at most a few thousand reads for the disk to work on at once. */
     private static final int BYTES_PER_STEP = 1 << 20;
 
@@ -34,6 +38,7 @@ final class Uploader {
 
     private final class Upload {
         final ObjectName name = term.openName();
+        final boolean isProvenLater = term.service.node.cluster().versions().allows(3);
         long bytes;
         long oldestMillis = Long.MAX_VALUE;
     }
@@ -84,13 +89,20 @@ final class Uploader {
         return term.journal.nowMillis() - term.times.uploadMillis();
     }
 
+    private boolean isStateFull() {
+        List<List<Extent>> unproven = term.tiers().proofs().unproven();
+        return term.tiers().map().recentExtents() >= MAX_RECENT_EXTENTS
+                || unproven.size() >= MAX_UNPROVEN_OBJECTS
+                || unproven.stream().mapToInt(List::size).sum() >= MAX_RECENT_EXTENTS;
+    }
+
     private void startIfDue() {
         if (isFilling
                 || isDraining
                 || ticksToRest > 0
                 || !backlog.isDue(dueBytes(), dueMillis())
                 || !term.log.isOpen()
-                || term.tiers().map().recentExtents() >= MAX_RECENT_EXTENTS) {
+                || isStateFull()) {
             return;
         }
         var upload = new Upload();
@@ -100,7 +112,7 @@ final class Uploader {
         CompletableFuture<List<Extent>> stored = term.service.uploads.run(() -> fillAndStore(upload));
         lastCommit = lastCommit
                 .thenCompose(_ -> stored)
-                .thenCompose(extents -> term.isOpen(upload.name) ? commit(extents) : completedFuture(false))
+                .thenCompose(extents -> term.isOpen(upload.name) ? commit(upload, extents) : completedFuture(false))
                 .handleAsync(
                         (counts, failure) -> {
                             inFlight.remove(upload);
@@ -116,7 +128,7 @@ final class Uploader {
 
     private CompletableFuture<List<Extent>> fillAndStore(Upload upload) {
         var writer = new ObjectWriter(upload.name, term.bucket);
-        return fill(upload, writer).thenCompose(this::store).whenComplete((_, _) -> writer.release());
+        return fill(upload, writer).thenCompose(written -> store(upload, written)).whenComplete((_, _) -> writer.release());
     }
 
     private CompletableFuture<ObjectWriter.Written> fill(Upload upload, ObjectWriter writer) {
@@ -155,11 +167,11 @@ final class Uploader {
         startIfDue();
     }
 
-    private CompletableFuture<List<Extent>> store(ObjectWriter.Written written) {
+    private CompletableFuture<List<Extent>> store(Upload upload, ObjectWriter.Written written) {
         List<Extent> extents = written.extents();
         return extents.isEmpty()
                 ? completedFuture(extents)
-                : term.repeat(() -> written.store(term.bucket)
+                : term.repeat(() -> (upload.isProvenLater ? written.object().upload(term.bucket.bucket()) : written.store(term.bucket))
                                 .thenApply(_ -> false)
                                 .exceptionallyComposeAsync(
                                         failure -> {
@@ -171,10 +183,10 @@ final class Uploader {
     }
 
     /** Gives whether the object counts. */
-    private CompletableFuture<Boolean> commit(List<Extent> extents) {
+    private CompletableFuture<Boolean> commit(Upload upload, List<Extent> extents) {
         return extents.isEmpty()
                 ? completedFuture(true)
-                : term.commit(TierEntry.Tiered.of(extents))
+                : term.commit(upload.isProvenLater ? TierEntry.Tiered.unproven(extents) : TierEntry.Tiered.of(extents))
                         .thenApply(_ -> extents.stream().allMatch(this::isTiered));
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,10 +40,48 @@ class TiersTest {
         state.apply(new Entry(state.position(), 2, BORN, payload));
     }
 
-    private void tier(int epoch, long born, long from, long to) {
+    private List<Extent> directory(int epoch, long born, long from, long to) {
         var span = new Span(from, to, from * BATCH_BYTES, to * BATCH_BYTES, 0, 0, 0, 0, 0);
-        apply(TierEntry.Tiered.of(List.of(new Extent(
-                new PieceKey(ID, born), span, new Place(new ObjectName(1, 0, epoch, 0, state.position()), 0, 10), 0))));
+        return List.of(new Extent(
+                new PieceKey(ID, born), span, new Place(new ObjectName(1, 0, epoch, 0, state.position()), 0, 10), 0));
+    }
+
+    private ObjectName tier(int epoch, long born, long from, long to) {
+        List<Extent> directory = directory(epoch, born, from, to);
+        apply(TierEntry.Tiered.of(directory));
+        return Extent.objectOf(directory);
+    }
+
+    private ObjectName tierUnproven(long from, long to) {
+        List<Extent> directory = directory(2, BORN, from, to);
+        apply(TierEntry.Tiered.unproven(directory));
+        return Extent.objectOf(directory);
+    }
+
+    @Test
+    void theMarkCoversNeitherEarlierObjectsNorOneWhoseProofIsMissing() {
+        ObjectName early = tier(2, BORN, 0, 2);
+        List<ObjectName> later = List.of(tierUnproven(2, 4), tierUnproven(4, 6), tierUnproven(6, 8));
+        apply(new TierEntry.Proven(later.get(0)));
+        apply(new TierEntry.Proven(later.get(2)));
+
+        assertThat(tiers.proofs().covers(early)).isFalse();
+        assertThat(later).map(tiers.proofs()::covers).containsExactly(true, false, true);
+        assertThat(tiers.upToUnproven(Objects.requireNonNull(state.partition(ID))))
+                .isEqualTo(new Payload.Eviction(ID, 4, 4L * BATCH_BYTES));
+    }
+
+    @Test
+    void aRebuiltMapOrAnUploadOfTheOldKindEndsTheMark() {
+        ObjectName first = tierUnproven(0, 2);
+        apply(new TierEntry.Proven(first));
+        ObjectName old = tier(2, BORN, 2, 4);
+        ObjectName last = tierUnproven(4, 6);
+        apply(new TierEntry.Proven(last));
+        assertThat(List.of(first, old, last)).map(tiers.proofs()::covers).containsExactly(false, false, true);
+
+        apply(new TierEntry.MapRebuilt(List.of(), 0, List.of()));
+        assertThat(tiers.proofs().covers(last)).isFalse();
     }
 
     @ParameterizedTest(name = "{0}")
@@ -83,7 +122,7 @@ class TiersTest {
     void aChangeThatWasMadeFromAnOlderMapIsIgnored() {
         tier(2, BORN, 0, 4);
         var change = new TierEntry.MapChanged(
-                0, 0, 1, List.of(new Run(new ObjectName(1, 0, 2, 0, 99), 0, 9, 1, ID, ID)), 0, 0, PassMarks.NONE);
+                0, 0, 1, List.of(new Run(new ObjectName(1, 0, 2, 0, 99), 0, 9, 1, ID, ID)), 0, 0, PassMarks.NONE, List.of());
         apply(change);
         tier(2, BORN, 4, 8);
         apply(change);
@@ -95,7 +134,7 @@ class TiersTest {
     void checkpointsOfTheChangesGiveTheWholeState() {
         JournalState restored = JournalState.decode(state.encode());
         List<Runnable> steps = List.of(
-                () -> tier(2, BORN, 0, 8),
+                () -> tierUnproven(0, 8),
                 () -> apply(new Payload.Evictions(List.of(new Payload.Eviction(ID, 5, 5L * BATCH_BYTES)))),
                 () -> apply(new Payload.Trims(List.of(new Payload.Trim(ID, 6, 6L * BATCH_BYTES, 0, 2)))),
                 () -> apply(new Payload.DeletePartitions(List.of(ID))));
