@@ -90,6 +90,19 @@ class ProofTest extends TieringStory {
     }
 
     @Test
+    void beforeTheUpgradeIsFinalisedAnUploadThatCannotBeReadBackDoesNotCount() {
+        var old = new TieringStory(SimulatedCluster.withNodes(6).unfinalised(), ofSeconds(60)) {};
+        old.bucket.inject(Fault.PUT_FORGOTTEN, 1);
+        old.orders.produce("paid").awaitAcknowledged();
+        old.cluster.runFor(ofSeconds(10));
+        assertThat(old.tiers().liveBytes()).isZero();
+
+        old.bucket.heal();
+        old.awaitUploaded();
+        assertThat(old.watch.objectsHolding("paid")).hasSize(1);
+    }
+
+    @Test
     void anObjectFromBeforeTheMarkIsReadWholeBeforeItsEviction() {
         var old = new TieringStory(SimulatedCluster.withNodes(6).unfinalised(), ofSeconds(60)) {};
         List<String> texts = new ArrayList<>(old.orders.fill(100));

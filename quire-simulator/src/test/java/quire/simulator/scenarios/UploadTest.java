@@ -88,18 +88,6 @@ class UploadTest extends TieringStory {
     }
 
     @Test
-    void anUploadThatCannotBeReadBackDoesNotCount() {
-        bucket.inject(Fault.PUT_FORGOTTEN, 1);
-        orders.produce("paid").awaitAcknowledged();
-        cluster.runFor(ofSeconds(10));
-        assertThat(tiers().liveBytes()).isZero();
-
-        bucket.heal();
-        awaitUploaded();
-        assertThat(watch.objectsHolding("paid")).hasSize(1);
-    }
-
-    @Test
     void aNewLeaderGoesOnWhereTheLastOneGotTo() {
         orders.produce("first").awaitAcknowledged();
         awaitUploaded();

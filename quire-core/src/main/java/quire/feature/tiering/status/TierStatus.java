@@ -9,7 +9,7 @@ import quire.feature.tiering.bucket.BucketTraffic;
  * One node's dealings with the bucket. Sizes and ages are those of the journals that it leads.
  *
  * @param trouble why it can't use the bucket, or empty
- * @param waitingBytes committed, and not yet in the bucket
+ * @param waitingBytes committed, and not yet uploaded and read back
  * @param waitedMillis the age of the oldest of those
  * @param isBehind whether that is well over what the settings allow
  * @param storedBytes in the objects that count, of which {@code liveBytes} are retained
