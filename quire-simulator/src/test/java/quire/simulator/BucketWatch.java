@@ -143,7 +143,8 @@ public final class BucketWatch {
             }
             case TierEntry.Proven(var object) ->
                 provenLater.getOrDefault(object, List.of()).stream()
-                        .filter(extent -> named.getOrDefault(journal, Set.of()).contains(object.key()) && !spoiled.containsKey(object.key()))
+                        .filter(extent -> named.getOrDefault(journal, Set.of()).contains(object.key())
+                                && !spoiled.containsKey(object.key()))
                         .forEach(extent -> verify(leader, extent));
             case TierEntry.MapChanged _, TierEntry.MapRebuilt _, Payload.Evictions _ ->
                 named.put(journal, check(leader, journal, state));

@@ -176,7 +176,8 @@ public final class DamageTrimmer {
         if (eviction.localStart() <= damaged.from() || !(currentLog.get() instanceof LeaderLog log)) {
             return false;
         }
-        if (CopySource.comingStarts(journal.replica()).getOrDefault(damaged.partitionId(), 0L) < eviction.localStart()) {
+        if (CopySource.comingStarts(journal.replica()).getOrDefault(damaged.partitionId(), 0L)
+                < eviction.localStart()) {
             log.appendEvenIfClosed(new Payload.Evictions(List.of(eviction)));
         }
         return true;

@@ -63,7 +63,11 @@ class ReadBackTest {
         assertThat(new ReadBack(service).lastFrameOf(written.extents())).isCompleted();
         assertThat(bucket.gets()).isEqualTo(gets + 1);
 
-        bucket.objects().computeIfPresent(key, (_, bytes) -> Arrays.copyOf(bytes, written.extents().getLast().place().end() - 1));
+        bucket.objects()
+                .computeIfPresent(
+                        key,
+                        (_, bytes) -> Arrays.copyOf(
+                                bytes, written.extents().getLast().place().end() - 1));
         assertThat(new ReadBack(service).lastFrameOf(written.extents())).isCompletedExceptionally();
     }
 
@@ -82,7 +86,8 @@ class ReadBackTest {
                                     .anyMatch(place -> place.position() <= position && position < place.end()));
                     assertThat(new ReadBack(service).object(written.extents()).isCompletedExceptionally())
                             .as("the proof covers all but the heading, which nothing reads")
-                            .isEqualTo(position >= written.extents().getFirst().place().position());
+                            .isEqualTo(position
+                                    >= written.extents().getFirst().place().position());
                 });
     }
 }

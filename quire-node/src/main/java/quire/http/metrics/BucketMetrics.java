@@ -28,7 +28,8 @@ final class BucketMetrics {
                 "quire.bucket.failing",
                 !status.trouble().isEmpty(),
                 "1 while this node's requests to the bucket fail.");
-        out.gauge("quire.bucket.waiting.bytes", status.waitingBytes(), "Committed, and not yet uploaded and read back.");
+        out.gauge(
+                "quire.bucket.waiting.bytes", status.waitingBytes(), "Committed, and not yet uploaded and read back.");
         out.gauge("quire.bucket.waiting.seconds", status.waitedMillis() / 1e3, "The age of the oldest of those.");
         out.gauge("quire.bucket.stored.bytes", status.storedBytes(), "Messages in the objects that count.");
         out.gauge("quire.bucket.retained.bytes", status.liveBytes(), "The part of those that is still retained.");

@@ -115,10 +115,12 @@ class ProofTest extends TieringStory {
             node.restart();
             old.cluster.healAndSettle();
         }
-        assertThat(old.cluster.administer(new AdminCommand.FinaliseUpgrade()).isOk()).isTrue();
+        assertThat(old.cluster.administer(new AdminCommand.FinaliseUpgrade()).isOk())
+                .isTrue();
         texts.addAll(old.orders.fill(100));
         old.awaitUploaded();
-        assertThat(old.tiers().proofs().covers(old.extents().getLast().place().object())).isTrue();
+        assertThat(old.tiers().proofs().covers(old.extents().getLast().place().object()))
+                .isTrue();
         assertThat(old.state().localStart(old.orders.id())).isZero();
 
         old.await(() -> old.state().localBytes() == 0, ofSeconds(90));

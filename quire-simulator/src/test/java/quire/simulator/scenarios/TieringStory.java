@@ -47,8 +47,8 @@ abstract class TieringStory {
     }
 
     TieringStory(Blueprint sixNodes, Duration local) {
-        cluster = sixNodes
-                .bucket(new BucketSettings(local.toMillis(), UPLOAD.toMillis(), OBJECT_BYTES, 2 << 10, 1 << 20))
+        cluster = sixNodes.bucket(
+                        new BucketSettings(local.toMillis(), UPLOAD.toMillis(), OBJECT_BYTES, 2 << 10, 1 << 20))
                 .start();
         bucket = cluster.bucket();
         watch = cluster.bucketWatch();
@@ -96,7 +96,10 @@ abstract class TieringStory {
     }
 
     void awaitUploaded() {
-        await(() -> tiers().liveBytes() == state().retainedBytes() && tiers().proofs().unproven().isEmpty(), ofSeconds(10));
+        await(
+                () -> tiers().liveBytes() == state().retainedBytes()
+                        && tiers().proofs().unproven().isEmpty(),
+                ofSeconds(10));
     }
 
     void awaitEvicted() {

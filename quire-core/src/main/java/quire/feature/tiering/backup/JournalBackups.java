@@ -314,7 +314,8 @@ final class JournalBackups {
      *
      * @param proven completes once all the uploads that the draft names have been read back
      */
-    private CompletableFuture<Void> write(BackupName name, long version, ManifestDraft draft, BackupName nameBefore, CompletableFuture<Void> proven) {
+    private CompletableFuture<Void> write(
+            BackupName name, long version, ManifestDraft draft, BackupName nameBefore, CompletableFuture<Void> proven) {
         List<ManifestDraft.Uncopied> missing = draft.missing();
         var copier = new PieceCopier(bucket, journal.replica(), this::newName, name.steadyMillis(), missing);
         long endNanos = node.elapsedNanos() + TimeUnit.MILLISECONDS.toNanos(times.copyingMillis());
@@ -330,7 +331,8 @@ final class JournalBackups {
                                         bucket.bucket(),
                                         node.cluster().restoration().sources())),
                         bucket.worker())
-                .thenCompose(manifest -> proven.thenComposeAsync(_ -> folder.write(name, manifest::write), bucket.worker())
+                .thenCompose(manifest -> proven.thenComposeAsync(
+                                _ -> folder.write(name, manifest::write), bucket.worker())
                         .thenApply(written -> new BackupFolder.Found<>(written, manifest.legacy())))
                 .whenCompleteAsync(
                         (written, _) -> {

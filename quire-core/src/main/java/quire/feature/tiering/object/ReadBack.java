@@ -17,7 +17,8 @@ public record ReadBack(BucketService service, Bucket bucket) {
     private static final int MAX_BLOCKS_PER_GET = 8;
     private static final int LEAST_GETS_PER_OBJECT = 4;
     private static final int COMPARISONS_AT_ONCE = 2;
-    private static final Comparator<Extent> BY_POSITION = Comparator.comparingInt(extent -> extent.place().position());
+    private static final Comparator<Extent> BY_POSITION =
+            Comparator.comparingInt(extent -> extent.place().position());
 
     /** From the cluster's own prefix, and those that it was restored from. */
     public ReadBack(BucketService service) {
@@ -97,17 +98,13 @@ public record ReadBack(BucketService service, Bucket bucket) {
 
     private List<List<Extent>> inGets(List<Extent> extents) {
         List<List<Extent>> gets = new ArrayList<>();
-        extents.stream()
-                .sorted(BY_POSITION)
-                .forEachOrdered(extent -> {
-                    if (gets.isEmpty()
-                            || extent.place().end()
-                                            - gets.getLast().getFirst().place().position()
-                                    > getBytes()) {
-                        gets.add(new ArrayList<>());
-                    }
-                    gets.getLast().add(extent);
-                });
+        extents.stream().sorted(BY_POSITION).forEachOrdered(extent -> {
+            if (gets.isEmpty()
+                    || extent.place().end() - gets.getLast().getFirst().place().position() > getBytes()) {
+                gets.add(new ArrayList<>());
+            }
+            gets.getLast().add(extent);
+        });
         return gets;
     }
 }

@@ -69,7 +69,9 @@ public record Proofs(ObjectName first, List<List<Extent>> unproven) {
 
     void write(ByteWriter out) {
         out.struct(first, ObjectName::write)
-                .list(unproven, (directory, o) -> o.bytes(Extent.encode(directory).array()));
+                .list(
+                        unproven,
+                        (directory, o) -> o.bytes(Extent.encode(directory).array()));
     }
 
     static Proofs read(ByteReader in) {

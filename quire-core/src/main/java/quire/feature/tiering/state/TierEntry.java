@@ -40,7 +40,9 @@ public sealed interface TierEntry extends FeaturePayload {
 
         @Override
         public boolean equals(Object other) {
-            return other instanceof Tiered that && Arrays.equals(directory, that.directory) && isUnproven == that.isUnproven;
+            return other instanceof Tiered that
+                    && Arrays.equals(directory, that.directory)
+                    && isUnproven == that.isUnproven;
         }
 
         @Override
@@ -207,9 +209,7 @@ public sealed interface TierEntry extends FeaturePayload {
             .add(
                     104,
                     RestoredExtents.class,
-                    (m, out) -> out.int32(m.index())
-                            .bool(m.areCopies())
-                            .struct(m.extents(), Tiered::write),
+                    (m, out) -> out.int32(m.index()).bool(m.areCopies()).struct(m.extents(), Tiered::write),
                     in -> new RestoredExtents(in.int32(), in.bool(), in.struct(Tiered::read)))
             .add(105, Restored.class, Restored::write, Restored::read)
             .add(

@@ -37,8 +37,8 @@ import quire.spi.StateMachineType;
  * </pre>
  */
 public final class Tiers implements JournalStateMachine {
-    public static final StateMachineType<Tiers> TYPE =
-            new StateMachineType<>(6, TierEntry.KINDS, List.of(TieredEnd.class, Retirements.class, Proofs.class), Tiers::new);
+    public static final StateMachineType<Tiers> TYPE = new StateMachineType<>(
+            6, TierEntry.KINDS, List.of(TieredEnd.class, Retirements.class, Proofs.class), Tiers::new);
 
     /**
      * Where a piece's batches in the bucket end.
@@ -111,7 +111,8 @@ public final class Tiers implements JournalStateMachine {
         return proofs.unprovenExtents()
                 .filter(extent -> extent.piece().equals(key) && extent.span().endOffset() > piece.localStart())
                 .findFirst()
-                .map(extent -> new Payload.Eviction(piece.id(), extent.span().baseOffset(), extent.span().bytesBefore()))
+                .map(extent -> new Payload.Eviction(
+                        piece.id(), extent.span().baseOffset(), extent.span().bytesBefore()))
                 .orElseGet(() -> new Payload.Eviction(piece.id(), end.offset(), end.bytesBefore()));
     }
 

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import quire.feature.tiering.bucket.AtOnce;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
@@ -92,7 +91,9 @@ final class EvictionRound {
                         () -> map.recent().forEach(directory -> directory.forEach(this::consider)),
                         term.bucket.worker())
                 .thenCompose(_ -> checkEach(
-                        dueByObject.keySet().stream().filter(object -> !toReadWhole.contains(object)).toList(),
+                        dueByObject.keySet().stream()
+                                .filter(object -> !toReadWhole.contains(object))
+                                .toList(),
                         SMALL_GETS_AT_ONCE,
                         readBack::lastFrameOf))
                 .thenCompose(_ -> checkEach(List.copyOf(toReadWhole), WHOLE_READS_AT_ONCE, readBack::extents))

@@ -157,8 +157,7 @@ final class Evictor {
                             boolean mayRefusalsPass = countRefusals(round.refused());
                             awaitsMending = !damage.unreadable().containsAll(damage.toUploadAgain());
                             Map<Long, Span> checked = round.checked();
-                            isCutShort = (round.isCutShort() && !checked.isEmpty())
-                                    || mayRefusalsPass;
+                            isCutShort = (round.isCutShort() && !checked.isEmpty()) || mayRefusalsPass;
                             return commit(checked);
                         },
                         term.engine);

@@ -23,7 +23,13 @@ import quire.spi.JournalPart;
 final class JournalTiering implements JournalPart {
     private static final int ASK_EVERY_TICKS = Ticks.ofMillis(500);
 
-    private record Jobs(LeaderTerm term, Uploader uploader, Prover prover, Evictor evictor, MapUpkeep upkeep, BucketDamage damage) {}
+    private record Jobs(
+            LeaderTerm term,
+            Uploader uploader,
+            Prover prover,
+            Evictor evictor,
+            MapUpkeep upkeep,
+            BucketDamage damage) {}
 
     private final UploadService service;
     private final JournalContext journal;
@@ -47,7 +53,8 @@ final class JournalTiering implements JournalPart {
             return WatchedFuture.completedFuture(null);
         }
         return jobs == null
-                ? WatchedFuture.failedFuture(new CancellationException("this node doesn't lead journal " + journal.id()))
+                ? WatchedFuture.failedFuture(
+                        new CancellationException("this node doesn't lead journal " + journal.id()))
                 : jobs.prover.whenAllAreRead();
     }
 
@@ -100,7 +107,12 @@ final class JournalTiering implements JournalPart {
             var term = new LeaderTerm(service, journal, log);
             var damage = new BucketDamage(journal.id());
             jobs = new Jobs(
-                    term, new Uploader(term, backlog), new Prover(term, damage), new Evictor(term, damage), new MapUpkeep(term, damage), damage);
+                    term,
+                    new Uploader(term, backlog),
+                    new Prover(term, damage),
+                    new Evictor(term, damage),
+                    new MapUpkeep(term, damage),
+                    damage);
         }
     }
 
@@ -152,7 +164,9 @@ final class JournalTiering implements JournalPart {
                 .reduce(Math.min(backlog.oldestMillis(), jobs.uploader.oldestMillis()), Math::min);
         return Optional.of(new UploadService.Progress(
                 journal.id(),
-                backlog.waitingBytes() + jobs.uploader.bytesInFlight() + unproven.stream().mapToLong(Span::sizeBytes).sum(),
+                backlog.waitingBytes()
+                        + jobs.uploader.bytesInFlight()
+                        + unproven.stream().mapToLong(Span::sizeBytes).sum(),
                 now - Math.min(now, oldestMillis),
                 tiers.storedBytes(),
                 tiers.liveBytes(),

@@ -82,7 +82,9 @@ final class LeaderTerm {
 
     /** What was written in earlier epochs may belong to a history that has been lost. */
     int lossEpoch() {
-        return Math.max(journal.row().lossEpoch(), service.node.cluster().lineage().era().number());
+        return Math.max(
+                journal.row().lossEpoch(),
+                service.node.cluster().lineage().era().number());
     }
 
     /** Any thread may ask. */

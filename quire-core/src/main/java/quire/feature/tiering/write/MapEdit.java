@@ -93,7 +93,18 @@ final class MapEdit {
                         term.bucket.worker())
                 .thenComposeAsync(
                         runs -> term.commit(new TierEntry.MapChanged(
-                                map.version(), keptRuns, map.recent().size(), runs, addedBytes, retiredEnd, marks, term.tiers().proofs().unprovenObjects().filter(retired::contains).toList())),
+                                map.version(),
+                                keptRuns,
+                                map.recent().size(),
+                                runs,
+                                addedBytes,
+                                retiredEnd,
+                                marks,
+                                term.tiers()
+                                        .proofs()
+                                        .unprovenObjects()
+                                        .filter(retired::contains)
+                                        .toList())),
                         term.engine);
     }
 

@@ -41,7 +41,8 @@ final class Prover {
         }
 
         void retryIfDue() {
-            if (term.journal.nowMillis() >= retryAtMillis && !damage.toUploadAgain().contains(object)) {
+            if (term.journal.nowMillis() >= retryAtMillis
+                    && !damage.toUploadAgain().contains(object)) {
                 retryAtMillis = Long.MAX_VALUE;
                 read = begin();
             }
@@ -69,7 +70,9 @@ final class Prover {
                 return completedFuture(null);
             }
             // A refusal says nothing of the object unless the bucket answers other requests.
-            return (Failures.cause(failure) instanceof BucketException ? term.bucket.confirmUsable() : failedFuture(failure))
+            return (Failures.cause(failure) instanceof BucketException
+                            ? term.bucket.confirmUsable()
+                            : failedFuture(failure))
                     .handleAsync(
                             (_, outage) -> {
                                 refusals = outage == null ? refusals + 1 : 0;

@@ -128,7 +128,9 @@ final class Uploader {
 
     private CompletableFuture<List<Extent>> fillAndStore(Upload upload) {
         var writer = new ObjectWriter(upload.name, term.bucket);
-        return fill(upload, writer).thenCompose(written -> store(upload, written)).whenComplete((_, _) -> writer.release());
+        return fill(upload, writer)
+                .thenCompose(written -> store(upload, written))
+                .whenComplete((_, _) -> writer.release());
     }
 
     private CompletableFuture<ObjectWriter.Written> fill(Upload upload, ObjectWriter writer) {
@@ -171,7 +173,9 @@ final class Uploader {
         List<Extent> extents = written.extents();
         return extents.isEmpty()
                 ? completedFuture(extents)
-                : term.repeat(() -> (upload.isProvenLater ? written.object().upload(term.bucket.bucket()) : written.store(term.bucket))
+                : term.repeat(() -> (upload.isProvenLater
+                                        ? written.object().upload(term.bucket.bucket())
+                                        : written.store(term.bucket))
                                 .thenApply(_ -> false)
                                 .exceptionallyComposeAsync(
                                         failure -> {

@@ -133,7 +133,8 @@ final class TieredJournal implements ReplicaView {
                 List.of(run),
                 0,
                 0,
-                state.machine(Tiers.TYPE).marks(), List.of()));
+                state.machine(Tiers.TYPE).marks(),
+                List.of()));
     }
 
     CompletableFuture<List<CommittedBatch>> read(String tenant, long pieceId, long offset, int maxBytes) {

@@ -122,7 +122,14 @@ class TiersTest {
     void aChangeThatWasMadeFromAnOlderMapIsIgnored() {
         tier(2, BORN, 0, 4);
         var change = new TierEntry.MapChanged(
-                0, 0, 1, List.of(new Run(new ObjectName(1, 0, 2, 0, 99), 0, 9, 1, ID, ID)), 0, 0, PassMarks.NONE, List.of());
+                0,
+                0,
+                1,
+                List.of(new Run(new ObjectName(1, 0, 2, 0, 99), 0, 9, 1, ID, ID)),
+                0,
+                0,
+                PassMarks.NONE,
+                List.of());
         apply(change);
         tier(2, BORN, 4, 8);
         apply(change);
