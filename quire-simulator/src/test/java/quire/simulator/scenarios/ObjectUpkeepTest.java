@@ -96,10 +96,13 @@ class ObjectUpkeepTest extends TieringStory {
     }
 
     @Test
-    void anUploadThatIsStillBeingCheckedIsNotTakenForAnOrphan() {
-        spoilUploads(Fault.FLIPPED_BIT);
+    void anUploadThatIsStillBeingTriedIsNotTakenForAnOrphan() {
+        spoilUploads(Fault.LATE_PUT);
         orders.produce("paid").awaitAcknowledged();
-        cluster.runFor(PASS.plusSeconds(10));
+        for (int second = 0; second < PASS.toSeconds() + 10; second++) {
+            cluster.runFor(ofSeconds(1));
+            bucket.deliverLatePuts();
+        }
         assertThat(bucket.objects().keySet().stream()
                         .filter(key -> ObjectName.parse(key).isPresent()))
                 .as("no run retires it")
