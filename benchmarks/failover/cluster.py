@@ -30,6 +30,7 @@ class Cluster:
     def __init__(self, options, size):
         self.options = options
         self.size = size
+        self.processes = {}
         self.bootstrap = ",".join(self.address(node) for node in (1, 2, 3))
         self.founders = ",".join(f"{node}@{self.address(node)}" for node in range(1, 6 if size >= 5 else 4))
         self.folder = Path(tempfile.mkdtemp(prefix="cluster-", dir=options.data))
@@ -95,6 +96,14 @@ class Cluster:
                 stdout=log, stderr=log, env=os.environ | environment)
         (self.folder / f"node-{node}.pid").write_text(str(process.pid))
         return process
+
+    def stop(self, node, number):
+        self.processes[node].send_signal(number)
+        self.processes[node].wait()
+
+    def flush_orders(self, node):
+        """While this file exists, each of the node's flushes takes the milliseconds that it names."""
+        return self.folder / f"flush-orders-{node}"
 
     def await_ready(self, node):
         until(f"node {node} to be ready", lambda: self.ask(node, "/health/ready"))

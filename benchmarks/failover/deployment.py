@@ -16,7 +16,6 @@ class Deployment(Cluster):
         super().__init__(options, size)
         self.door_port = self.port(options.nodes + 1)
         self.release = options.quire
-        self.processes = {}
         self.door = None
         self.preload = {"LD_PRELOAD": str(hook_library())} if "sick-disk" in options.event else {}
 
@@ -35,10 +34,6 @@ class Deployment(Cluster):
     def client_bootstrap(self):
         return ",".join(f"127.0.0.1:{self.door_port + node}" for node in (1, 2, 3)) if self.door else self.bootstrap
 
-    def flush_orders(self, node):
-        """While this file exists, each of the node's flushes takes the milliseconds that it names."""
-        return self.folder / f"flush-orders-{node}"
-
     def start(self, node):
         settings = self.settings()
         if self.options.zones > 1:
@@ -49,10 +44,6 @@ class Deployment(Cluster):
         java = {"JAVA_OPTS": f"-XX:ActiveProcessorCount={cores} {os.environ.get('JAVA_OPTS', '')}",
                 "FLUSH_HOOK_FILE": str(self.flush_orders(node))}
         self.processes[node] = self.launch(node, [*self.confinement(), self.release], settings, java | self.preload)
-
-    def stop(self, node, number):
-        self.processes[node].send_signal(number)
-        self.processes[node].wait()
 
     def grow(self, size):
         self.size = size

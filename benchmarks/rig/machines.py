@@ -27,7 +27,6 @@ class Machines(PinnedCluster):
         super().__init__(options, cores_by_node, java_opts, secure, options.flush_us)
         self.security = self.folder / "security"
         self.own_settings = {"auth": "scram", "security.dir": self.security} if secure else {}
-        self.processes = []
 
     def __enter__(self):
         return self
@@ -58,10 +57,14 @@ class Machines(PinnedCluster):
         own = [word for key, value in self.own_settings.items() for word in ("--set", f"{key}={value}")]
         return own + [word for setting in self.options.set for word in ("--set", setting)]
 
+    def start(self, node):
+        self.processes[node] = self.launch(node, [self.launcher], self.settings(), {"FLUSH_HOOK_FILE": str(self.flush_orders(node))})
+
     def start_all(self):
         self.write_launcher()
-        self.processes = [self.launch(node, [self.launcher], self.settings(), {}) for node in self.nodes()]
-        for node, process in zip(self.nodes(), self.processes):
+        for node in self.nodes():
+            self.start(node)
+        for node, process in self.processes.items():
             until(f"node {node} to be ready", lambda: process.poll() is not None or self.ask(node, "/health/ready"))
             if process.poll() is not None:
                 sys.exit(f"node {node} exited:\n{self.log(node)[-1000:]}")
