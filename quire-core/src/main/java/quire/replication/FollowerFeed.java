@@ -1,5 +1,7 @@
 package quire.replication;
 
+import quire.model.budget.Work;
+import quire.model.budget.BackgroundBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,14 +38,9 @@ final class FollowerFeed {
     private final JournalClock clock;
     private final Network network;
     private final RejoinBudget budget;
+    private final BackgroundBudget background;
     private final ArrayDeque<Sent> unflushed = new ArrayDeque<>();
     private int unflushedBytes;
-
-    /**
-     * The limit on unflushed bytes while it sends what is already committed. It opens as the follower answers, or a
-     * returning node would have each leader's engine copy out megabytes for all its journals in a single turn.
-     */
-    private int backlogWindowBytes = MAX_APPEND_BYTES;
 
     private long nextPosition = UNKNOWN;
     /** The first entry that went missing on its way, until it is flushed. */
@@ -63,6 +60,7 @@ final class FollowerFeed {
         this.clock = clock;
         this.network = node;
         this.budget = new RejoinBudget(node.rejoinPaceOf(follower.node()));
+        this.background = node.background();
         send(new Probe(journal, epoch));
     }
 
@@ -110,7 +108,6 @@ final class FollowerFeed {
             int bytes = unflushed.removeFirst().bytes();
             unflushedBytes -= bytes;
             budget.onFlushed(bytes);
-            backlogWindowBytes = Math.min(backlogWindowBytes + bytes / 4, MAX_UNFLUSHED_BYTES);
         }
     }
 
@@ -137,6 +134,9 @@ final class FollowerFeed {
 
     void onAppended(int bytes) {
         budget.onAppended(bytes);
+        if (isStreaming() && isBehind()) {
+            background.noteGrowth(Work.FEED, bytes);
+        }
     }
 
     /** A journal that has little on its way isn't what fills the link. */
@@ -144,13 +144,25 @@ final class FollowerFeed {
         return unflushedBytes > LIGHT_BYTES && budget.holdsBack(bytes);
     }
 
-    /** @param takesEntries false for a follower with a full disk, unless commits wait for it */
-    void sendNews(long round, boolean takesEntries) {
+    /** Whether it has yet to be sent entries that have committed without it. */
+    boolean isBehind() {
+        return nextPosition < log.committedEnd();
+    }
+
+    /**
+     * @param takesEntries false for a follower with a full disk, unless commits wait for it
+     * @param isPaced whether what has committed without it is background work
+     */
+    void sendNews(long round, boolean takesEntries, boolean isPaced) {
         stopIfTooFarBehind();
         if (!isStreaming()) {
             return;
         }
-        while (nextPosition < log.end() && hasRoom() && takesEntries) {
+        while (nextPosition < log.end() && unflushedBytes < MAX_UNFLUSHED_BYTES && takesEntries) {
+            boolean isBackground = isPaced && isBehind();
+            if (isBackground && !background.tryTake(Work.FEED, 0)) {
+                break;
+            }
             List<Entry> entries = new ArrayList<>(2);
             int bytes = 0;
             for (long position = nextPosition; position < log.end() && bytes < MAX_APPEND_BYTES; position++) {
@@ -160,14 +172,13 @@ final class FollowerFeed {
             sendAppend(entries, round);
             unflushed.add(new Sent(nextPosition, bytes));
             unflushedBytes += bytes;
+            if (isBackground) {
+                background.charge(Work.FEED, bytes);
+            }
         }
         if (sentRound < round || (readersTicksLeft > 0 && sentCommittedEnd < log.committedEnd())) {
             sendAppend(List.of(), round);
         }
-    }
-
-    private boolean hasRoom() {
-        return unflushedBytes < (nextPosition < log.committedEnd() ? backlogWindowBytes : MAX_UNFLUSHED_BYTES);
     }
 
     /** Makes up for lost messages, and tells of the last commit. Sends nothing once the follower has everything. */

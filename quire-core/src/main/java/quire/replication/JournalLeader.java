@@ -1,5 +1,6 @@
 package quire.replication;
 
+import quire.model.budget.Work;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -60,6 +61,7 @@ public final class JournalLeader {
     public Entry append(Payload payload) {
         Entry entry = new Entry(log.end(), inSync.row().epoch(), clock.nowMillis(), payload);
         log.append(entry);
+        node.background().noteGrowth(Work.UPLOAD, payload.sizeBytes());
         for (FollowerFeed feed : feeds.values()) {
             feed.onAppended(payload.sizeBytes());
         }
@@ -106,7 +108,7 @@ public final class JournalLeader {
             own.round++;
         }
         for (FollowerFeed feed : feeds.values()) {
-            feed.sendNews(own.round, takesEntries(feed.progress));
+            feed.sendNews(own.round, takesEntries(feed.progress), feed.isBehind() && !isShortOfCopies());
         }
     }
 
@@ -114,8 +116,11 @@ public final class JournalLeader {
     private boolean takesEntries(ReplicaProgress follower) {
         return !follower.isDiskFull()
                 || inSync.awaited().contains(follower.member)
-                || (follower.headroom != Headroom.EXHAUSTED
-                        && topology.inSyncNodes(inSync.row()).size() < JournalRow.MIN_COPIES);
+                || (follower.headroom != Headroom.EXHAUSTED && isShortOfCopies());
+    }
+
+    private boolean isShortOfCopies() {
+        return topology.inSyncNodes(inSync.row()).size() < JournalRow.MIN_COPIES;
     }
 
     /** A later row of the same epoch, or news of nodes. */

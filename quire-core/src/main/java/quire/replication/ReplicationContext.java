@@ -1,5 +1,6 @@
 package quire.replication;
 
+import quire.model.budget.BackgroundBudget;
 import quire.model.Headroom;
 import quire.model.Network;
 import quire.model.metadata.JournalRequest;
@@ -22,6 +23,8 @@ public interface ReplicationContext extends Network {
     boolean hearsController();
 
     RejoinPace rejoinPaceOf(int follower);
+
+    BackgroundBudget background();
 
     /** May be lost; the caller repeats it until the journal's row shows the result. */
     void ask(JournalRequest request);

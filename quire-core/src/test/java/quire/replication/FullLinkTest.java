@@ -2,6 +2,7 @@ package quire.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import quire.model.budget.BackgroundBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -132,6 +133,11 @@ class FullLinkTest {
         @Override
         public RejoinPace rejoinPaceOf(int follower) {
             return new RejoinPace();
+        }
+
+        @Override
+        public BackgroundBudget background() {
+            return new BackgroundBudget(() -> 0);
         }
 
         @Override

@@ -180,9 +180,6 @@ final class EngineHost implements Host {
     private void tick() {
         starvation.tick();
         freezes.tick(System.nanoTime());
-        if (bucketHost != null) {
-            engine.service(BucketService.class).setStarved(starvation.isStarved());
-        }
         links.tick();
         engine.tick();
     }

@@ -5,8 +5,6 @@ import quire.model.Ticks;
 
 /** How long one thread has lately run, and waited for a core. */
 final class StarvationMeter {
-    private static final int WAITS_PER_RUN = 3;
-    private static final long LEAST_WAIT_NANOS = 300_000_000;
     private static final long TICK_NANOS = Ticks.MILLIS * 1_000_000L;
 
     private final long[] ranByTick = new long[Ticks.PER_SECOND];
@@ -15,7 +13,6 @@ final class StarvationMeter {
     private int slot;
     private long ranNanos;
     private long waitedNanos;
-    private volatile boolean isStarved;
 
     /** For the thread that is measured. */
     void tick() {
@@ -28,9 +25,6 @@ final class StarvationMeter {
         waitedByTick[slot] = waitedEverNanos - waitedNanos;
         ranNanos = ranEverNanos;
         waitedNanos = waitedEverNanos;
-
-        long ran = Arrays.stream(ranByTick).sum();
-        isStarved = Arrays.stream(waitedByTick).sum() > Math.max(LEAST_WAIT_NANOS, WAITS_PER_RUN * ran);
     }
 
     /** Between two ticks, in the last ten. Its own work counts only where that has put a tick off. For the measured thread. */
@@ -40,10 +34,5 @@ final class StarvationMeter {
             longest = Math.max(longest, waitedByTick[i] + Math.max(0, ranByTick[i] - TICK_NANOS));
         }
         return longest / 1000;
-    }
-
-    /** Whether it waits far longer than it runs, which takes several busy threads for each core. Any thread may ask. */
-    boolean isStarved() {
-        return isStarved;
     }
 }

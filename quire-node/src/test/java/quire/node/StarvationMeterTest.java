@@ -13,24 +13,13 @@ class StarvationMeterTest {
     private long ranNanos;
     private long waitedNanos;
 
-    @ParameterizedTest
-    @CsvSource({"9, 62, true", "72, 17, false", "40, 60, false", "0, 4, false"})
-    void aThreadStarvesIfItHasLatelyWaitedLongAndFarLongerThanItRan(
-            long ranMillis, long waitedMillis, boolean starves) {
-        ticks(100, 90, 1);
-
-        ticks(Ticks.PER_SECOND, ranMillis, waitedMillis);
-
-        assertThat(meter.isStarved()).isEqualTo(starves);
-    }
-
     @Test
-    void starvationIsForgottenAfterASecond() {
+    void aWaitIsForgottenAfterASecond() {
         ticks(100, 5, 500);
 
         ticks(Ticks.PER_SECOND, 5, 1);
 
-        assertThat(meter.isStarved()).isFalse();
+        assertThat(meter.longestWaitMicros()).isEqualTo(1000);
     }
 
     @ParameterizedTest

@@ -28,7 +28,11 @@ public final class CatchUp {
     private final CatchUpBudget budget;
     private final RangePuller puller;
     private final KeptCopies kept;
+    private final CatchUpRounds rounds;
+
+    /** Later rounds aren't held to the operator's rate: they carry what replication would have, and must outrun it. */
     private final boolean firstRound;
+
     private @Nullable JournalState target;
     private boolean isLookingForCopies;
     private boolean hasBegun;
@@ -37,20 +41,20 @@ public final class CatchUp {
     private int ticksLeftForEviction = EVICTION_TICKS;
     private long evictableBytesAtWait = -1;
 
-    /** @param firstRound later rounds aren't throttled: they carry what replication would have, and must outrun it */
     public CatchUp(
             LocalJournal journal,
             Network network,
             CatchUpBudget budget,
             RangePuller puller,
             KeptCopies kept,
-            boolean firstRound) {
+            CatchUpRounds rounds) {
         this.journal = journal;
         this.network = network;
         this.budget = budget;
         this.puller = puller;
         this.kept = kept;
-        this.firstRound = firstRound;
+        this.rounds = rounds;
+        this.firstRound = rounds.begin();
     }
 
     /** False while it waits for its turn. */
@@ -103,6 +107,7 @@ public final class CatchUp {
         int bytes = puller.onBatches(batches);
         if (bytes >= 0) {
             fruitlessTicks = 0;
+            rounds.onCopied(bytes);
             if (firstRound) {
                 budget.spend(bytes);
             }
@@ -134,7 +139,7 @@ public final class CatchUp {
         hasBegun = true;
         if (target == null) {
             askForState();
-        } else if (journal.replicaSet().isShortOfCopies() || !budget.isGivingWay()) {
+        } else if (journal.replicaSet().isShortOfCopies() || !rounds.isGivingWay()) {
             puller.pull(() -> budget.grantReplies(journal.id(), throttled));
         }
     }

@@ -7,19 +7,13 @@ import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import quire.model.Ticks;
 
-/** Shares a node's rate of copying among its replicas that are behind. */
+/** Shares the rate of copying that the operator allows a node among its replicas that are behind. All its limits are fixed. */
 public final class CatchUpBudget {
     /** A replica can only finish if it copies faster than its journal grows, so a few at a time beats all at once. */
     private static final int AT_ONCE = 3;
 
     /** A journal's writes are pipelined, so a copy that waits out a round trip for each reply can't outrun them. */
     private static final int MOST_REPLIES = 8;
-
-    /** With this many replies' worth of log unflushed, the commits that wait for this node are feeling the copies. */
-    private static final int BUSY_DISK_REPLIES = 4;
-
-    /** All the delay that a busy disk may add to one spell of catching up. Journals are short of a copy meanwhile. */
-    static final int COURTESY_TICKS = 10 * Ticks.PER_SECOND;
 
     private static final int RECENT_TICKS = 10 * Ticks.PER_SECOND;
 
@@ -37,8 +31,6 @@ public final class CatchUpBudget {
     private final Map<Integer, Integer> repliesByJournal = new HashMap<>();
     private final Set<Integer> copying = new HashSet<>();
     private long bytes;
-    private int courtesyTicks = COURTESY_TICKS;
-    private boolean givingWay;
     private double recentBytesPerTick;
 
     /** @param heapFullness of a journal's replicas, as a multiple of the written partitions that they would admit */
@@ -115,19 +107,7 @@ public final class CatchUpBudget {
         return recentBytesPerTick > bytesPerTick / 4.0;
     }
 
-    /** Whether copies should wait for the disk, unless a journal can't commit without them. */
-    boolean isGivingWay() {
-        return givingWay;
-    }
-
-    public void tick(long unflushedBytes) {
-        boolean catchingUp = !copying.isEmpty() || !repliesByJournal.isEmpty();
-        givingWay = catchingUp && courtesyTicks > 0 && unflushedBytes > (long) BUSY_DISK_REPLIES * replyBytes;
-        if (givingWay) {
-            courtesyTicks--;
-        } else if (!catchingUp) {
-            courtesyTicks = Math.min(courtesyTicks + 1, COURTESY_TICKS);
-        }
+    public void tick() {
         recentBytesPerTick -= recentBytesPerTick / RECENT_TICKS;
         bytes = Math.min(bytesPerTick, bytes + bytesPerTick);
     }

@@ -1,5 +1,11 @@
 package quire.broker.catchup;
 
+import quire.replication.ReplicationContext;
+import quire.broker.replica.LocalJournal;
+import quire.model.entry.Entry;
+import quire.model.Ticks;
+import quire.model.budget.Work;
+import quire.model.budget.BackgroundBudget;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,8 +22,14 @@ import quire.protocol.CopyMessage.SomeBatches;
 import quire.protocol.CopyMessage.WantBatches;
 import quire.storage.Replica;
 
-/** Answers other replicas' requests for batches. Nothing is kept between requests. */
+/**
+ * Answers other replicas' requests for batches. They are paced here, since a node that has just returned leads nothing, and only
+ * its neighbours' quiet writes show what its copying costs.
+ */
 public final class CopySource {
+    /** How long after a request the journal is taken to be chased by the asker. */
+    private static final int CHASE_TICKS = 3 * Ticks.PER_SECOND;
+
     private record Asker(int node, int journal) {}
 
     /**
@@ -26,15 +38,20 @@ public final class CopySource {
      */
     private record ReadPoint(long position, Map<Long, Long> comingStarts) {}
 
+    private final LocalJournal journal;
     private final Replica replica;
     private final Network network;
+    private final BackgroundBudget background;
     private final MaintenanceQueue maintenance;
     private final Executor engine;
     private final int replyBytes;
+    private int chaseTicksLeft;
 
-    public CopySource(Replica replica, Network network, MaintenanceQueue maintenance, Executor engine, int replyBytes) {
-        this.replica = replica;
-        this.network = network;
+    public CopySource(LocalJournal journal, ReplicationContext node, MaintenanceQueue maintenance, Executor engine, int replyBytes) {
+        this.journal = journal;
+        this.replica = journal.replica();
+        this.network = node;
+        this.background = node.background();
         this.maintenance = maintenance;
         this.engine = engine;
         this.replyBytes = replyBytes;
@@ -46,8 +63,14 @@ public final class CopySource {
 
     /** Each reply is a task of its own, so that other askers get a turn in between. */
     private void serve(int asker, WantBatches request, ReadPoint point) {
-        maintenance.offer(new Asker(asker, request.journal()), () -> {
+        chaseTicksLeft = CHASE_TICKS;
+        boolean isPaced = !journal.replicaSet().isShortOfCopies();
+        Executor gate = isPaced ? task -> background.inTurn(Work.COPY, replyBytes, task) : Runnable::run;
+        maintenance.offer(new Asker(asker, request.journal()), gate, () -> {
             SomeBatches answer = read(request, point);
+            if (isPaced) {
+                background.charge(Work.COPY, bytesOf(answer) - replyBytes);
+            }
             engine.execute(() -> {
                 network.send(asker, answer);
                 if (request.after(answer) instanceof WantBatches rest) {
@@ -55,6 +78,20 @@ public final class CopySource {
                 }
             });
         });
+    }
+
+    static int bytesOf(SomeBatches answer) {
+        return answer.batches().stream().mapToInt(batch -> batch.bytes().length()).sum();
+    }
+
+    public void onApplied(Entry entry) {
+        if (chaseTicksLeft > 0) {
+            background.noteGrowth(Work.COPY, entry.payload().sizeBytes());
+        }
+    }
+
+    public void tick() {
+        chaseTicksLeft = Math.max(0, chaseTicksLeft - 1);
     }
 
     /**

@@ -128,9 +128,7 @@ public final class RangePuller {
         }
         overdue.clear();
         answer.remaining().reversed().forEach(wanted::addFirst);
-        int bytes = answer.batches().stream()
-                .mapToInt(batch -> batch.bytes().length())
-                .sum();
+        int bytes = CopySource.bytesOf(answer);
         telemetry.copiedBytes += bytes;
         reserveBytes -= bytes;
         return bytes;

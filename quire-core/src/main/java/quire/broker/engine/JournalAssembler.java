@@ -94,7 +94,7 @@ final class JournalAssembler {
                 journal,
                 roles,
                 new ReplicaRepair(journal, pullers.get(), trimmer),
-                new CopySource(replica, messenger, maintenance, host.engine(), config.copyReplyBytes()),
+                new CopySource(journal, messenger, maintenance, host.engine(), config.copyReplyBytes()),
                 messenger,
                 telemetry,
                 host::elapsedNanos);

@@ -1,5 +1,7 @@
 package quire.broker.engine;
 
+import quire.spi.BudgetService;
+import quire.model.budget.BackgroundBudget;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +99,7 @@ final class NodeAssembler {
         pauses = new PauseWatch(host::elapsedNanos);
         notices = new RegistrationNotices(config.self(), host::fail);
         var clock = new SteadyClock(host::elapsedNanos);
+        var background = new BackgroundBudget(host::elapsedNanos);
         var maintenance = new MaintenanceQueue(host.maintenance());
         var delays = new FollowerDelays();
         var leadershipWait =
@@ -114,7 +117,8 @@ final class NodeAssembler {
                 contact,
                 () -> store.isStalled() ? Headroom.EXHAUSTED : store.headroom(),
                 () -> store.isStalled() || !cluster.versions().allows(3) ? 0 : store.lastBytes(),
-                telemetry);
+                telemetry,
+                background);
         PeerCalls calls = messenger.calls();
         admin = new AdminCalls(cluster, messenger, host.engine(), host::elapsedNanos);
         barrier = new ReadBarrier(
@@ -123,7 +127,7 @@ final class NodeAssembler {
         withdrawals = new AccessWithdrawals(self, cluster, admin, messenger);
         producerIds = new ProducerIds(admin, catalog, contact::isFresh);
 
-        var backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);
+        var backlogReads = new BacklogReads(host.readers(), background, host::elapsedNanos);
         var localPieces = new LocalPieces();
         var bucket = new BucketService(
                 host.bucketHost(),
@@ -134,7 +138,8 @@ final class NodeAssembler {
                         self,
                         cluster,
                         store.journals().stream().map(id -> store.replica(id).state())),
-                host.engine());
+                host.engine(),
+                background);
         var evicted = new TierReader(bucket, host.engine());
         var detachedReads = new DetachedReads(evicted.resultsBytes());
         var history = new HistoryReader(self, host, localPieces, backlogReads, evicted, cluster, calls);
@@ -166,7 +171,11 @@ final class NodeAssembler {
                 store::isBacklogged,
                 host,
                 telemetry,
-                backlogReads::acknowledged);
+                delayNanos -> {
+                    background.onQuietCommit(delayNanos);
+                    background.runWaiting();
+                    backlogReads.startWaiting();
+                });
         writes = new WriteDispatcher(cluster, this::hosted, telemetry, host::elapsedNanos);
 
         catchUpBudget = new CatchUpBudget(
@@ -242,7 +251,8 @@ final class NodeAssembler {
                 config, cluster, contact, messenger, feed, admin, heartbeat, notices, journals));
         services.add(admin);
         services.add(withdrawals);
-        services.everyTick(producerIds::tick, () -> catchUpBudget.tick(store.unflushedBytes()), backlogReads::tick);
+        services.add(new BudgetService(background));
+        services.everyTick(producerIds::tick, catchUpBudget::tick, backlogReads::tick);
         // Ahead of the calls, since it notes each answer before that answer's query acts on it.
         services.add(history);
         services.add(calls);

@@ -1,5 +1,6 @@
 package quire.broker.journal;
 
+import quire.broker.catchup.CatchUpRounds;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.catchup.CatchUp;
@@ -17,17 +18,15 @@ import quire.replication.ReplicationContext;
 
 /** This node's time as a follower of one leader and its direct successors: streaming their tail, or copying partitions when too far behind for that. */
 public final class FollowerRole {
-    private static final int ROUND_GAP_TICKS = 2 * Ticks.PER_SECOND;
-
     private final LocalJournal journal;
     private final ReplicationContext context;
     private final CatchUpBudget budget;
     private final Supplier<RangePuller> pullers;
     private final KeptCopies kept;
     private final TrimPollTimer trimPoll = new TrimPollTimer();
+    private final CatchUpRounds rounds;
     private JournalFollower follower;
     private @Nullable CatchUp catchUp;
-    private int ticksSinceRound = ROUND_GAP_TICKS;
 
     public FollowerRole(
             LocalJournal journal,
@@ -40,6 +39,7 @@ public final class FollowerRole {
         this.budget = budget;
         this.pullers = pullers;
         this.kept = kept;
+        this.rounds = new CatchUpRounds(context.background()::areQuietWritesLate);
         this.follower = beginEpoch();
     }
 
@@ -73,7 +73,7 @@ public final class FollowerRole {
             case ReplicationMessage.TooFarBehind(var _, var _, long start)
             when catchUp == null && !follower.hasReached(start) -> {
                 catchUp =
-                        new CatchUp(journal, context, budget, pullers.get(), kept, ticksSinceRound >= ROUND_GAP_TICKS);
+                        new CatchUp(journal, context, budget, pullers.get(), kept, rounds);
                 catchUp.proceed();
             }
             default -> {}
@@ -110,7 +110,7 @@ public final class FollowerRole {
             journal.install(copied);
         }
         abandonCopying();
-        ticksSinceRound = 0;
+        rounds.finish();
         follower.describeLog();
         return jumps;
     }
@@ -146,10 +146,9 @@ public final class FollowerRole {
 
     public void tick() {
         pollForTrims();
+        rounds.tick(catchUp != null, journal.row().inSync().contains(journal.self()));
         if (catchUp != null) {
             catchUp.tick();
-        } else if (ticksSinceRound < ROUND_GAP_TICKS) {
-            ticksSinceRound++;
         }
     }
 

@@ -112,6 +112,7 @@ public final class HostedJournal {
 
     void onApplied(Entry entry) {
         parts().onApplied(entry);
+        copySource.onApplied(entry);
         if (roles.leading() instanceof LeaderRole leading) {
             leading.onApplied(entry);
         }
@@ -144,6 +145,7 @@ public final class HostedJournal {
         }
         parts().tick(roles.leaderLog());
         repair.tick();
+        copySource.tick();
     }
 
     private void stayOutOfService() {

@@ -1,5 +1,6 @@
 package quire.broker.link;
 
+import quire.model.budget.BackgroundBudget;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -23,6 +24,7 @@ public final class NodeMessenger implements ReplicationContext {
     private final LongSupplier headroom;
     private final LongSupplier lastBytes;
     private final Telemetry telemetry;
+    private final BackgroundBudget background;
     private final PeerCalls calls;
     private final Map<Integer, RejoinPace> rejoinPaces = new HashMap<>();
 
@@ -32,13 +34,15 @@ public final class NodeMessenger implements ReplicationContext {
             ControllerContact contact,
             LongSupplier headroom,
             LongSupplier lastBytes,
-            Telemetry telemetry) {
+            Telemetry telemetry,
+            BackgroundBudget background) {
         this.self = self;
         this.network = network;
         this.contact = contact;
         this.headroom = headroom;
         this.lastBytes = lastBytes;
         this.telemetry = telemetry;
+        this.background = background;
         this.calls = new PeerCalls(self, this);
     }
 
@@ -67,6 +71,11 @@ public final class NodeMessenger implements ReplicationContext {
     @Override
     public RejoinPace rejoinPaceOf(int follower) {
         return rejoinPaces.computeIfAbsent(follower, _ -> new RejoinPace());
+    }
+
+    @Override
+    public BackgroundBudget background() {
+        return background;
     }
 
     public void tick() {

@@ -1,5 +1,7 @@
 package quire.broker.read;
 
+import quire.model.budget.Work;
+import quire.model.budget.BackgroundBudget;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -20,14 +22,20 @@ import quire.model.entry.CommittedBatch;
 
 /**
  * Shares the reader threads between tenants, so that one replaying its backlog delays the others by a read at most, and
- * holds them all to a {@link BacklogPace}, so that they spare the producers. Reads that {@link CatchUpReadCredits} pay
- * for, and those of {@link LightReaders}, needn't wait for the pace. A read whose future has been cancelled is skipped.
- * Any thread may call it, but for the two methods that say otherwise.
+ * holds them all to the {@link BackgroundBudget}, so that they spare the producers. Reads that {@link CatchUpReadCredits} pay
+ * for, and those of {@link LightReaders}, are that work's floor, and needn't wait. A read whose future has been cancelled is skipped.
+ * Any thread may call it.
  */
 public final class BacklogReads implements ReadScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(BacklogReads.class);
     /** Enough for every reader thread. The rest wait here, where tenants take turns, and not in the threads' queue. */
-    private static final int AT_ONCE_ON_CREDIT = 4;
+    private static final int AT_ONCE = 4;
+
+    /** A read is charged for its time, since a byte costs far more on some disks than on others. */
+    private static final int NANOS_PER_BYTE = 2;
+
+    /** Taken as a read starts, and set against its cost when that is known. */
+    private static final int DEPOSIT_BYTES = 512 << 10;
 
     /** @param bytesEver all that the partition has been sent so far */
     record Consumer(long partitionId, long offset, LongSupplier bytesEver) {}
@@ -84,18 +92,17 @@ public final class BacklogReads implements ReadScheduler {
     private final Set<Position> creditsInUse = new HashSet<>();
 
     private final LightReaders lightReaders = new LightReaders();
-    private final BacklogPace pace;
+    private final BackgroundBudget budget;
 
+    private int runningPaced;
     private int runningOnCredit;
     private long bytesRead;
     private volatile boolean areReadsWaiting;
-    private boolean wereReadsHeldBack;
-    private long slowestAckNanos = -1;
 
-    public BacklogReads(Executor readers, LongSupplier nanos) {
+    public BacklogReads(Executor readers, BackgroundBudget budget, LongSupplier nanos) {
         this.readers = readers;
         this.nanos = nanos;
-        this.pace = new BacklogPace(nanos.getAsLong());
+        this.budget = budget;
     }
 
     @Override
@@ -175,23 +182,18 @@ public final class BacklogReads implements ReadScheduler {
         return taken;
     }
 
-    /** For the engine thread. Acknowledgements are also the clock that spreads reads evenly between ticks. */
-    public void acknowledged(long tookNanos) {
-        slowestAckNanos = Math.max(slowestAckNanos, tookNanos);
+    /** The more often it is called, the more evenly reads are spread between ticks. */
+    public void startWaiting() {
         if (areReadsWaiting) {
             dispatch();
         }
     }
 
-    /** For the engine thread. */
     public void tick() {
         synchronized (this) {
-            pace.tick(slowestAckNanos, wereReadsHeldBack);
             lightReaders.tick();
-            wereReadsHeldBack = false;
             unstarted.removeIf(fetch -> fetch.result.isDone() || tryOnCredit(fetch));
         }
-        slowestAckNanos = -1;
         dispatch();
     }
 
@@ -224,20 +226,20 @@ public final class BacklogReads implements ReadScheduler {
     }
 
     private synchronized @Nullable Runnable takeNext() {
-        if (runningOnCredit < AT_ONCE_ON_CREDIT
+        if (runningOnCredit < AT_ONCE
                 && !earned.isEmpty()
                 && earned.poll(_ -> true) instanceof Runnable read) {
             runningOnCredit++;
             return () -> runOnCredit(read);
         }
-        while (!waiting.isEmpty() && pace.mayStart(nanos.getAsLong())) {
+        while (!waiting.isEmpty() && runningPaced < AT_ONCE && budget.tryTake(Work.BACKLOG, 0)) {
             if (waiting.poll(_ -> true) instanceof Waiting next && claim(next)) {
-                pace.started();
+                runningPaced++;
+                budget.charge(Work.BACKLOG, DEPOSIT_BYTES);
                 return () -> run(next, true);
             }
         }
         areReadsWaiting = !waiting.isEmpty();
-        wereReadsHeldBack |= areReadsWaiting;
         while (lightReaders.mayStart(waiting.tenantCount())
                 && waiting.poll(lightReaders::includes) instanceof Waiting next) {
             if (claim(next)) {
@@ -274,7 +276,8 @@ public final class BacklogReads implements ReadScheduler {
             long chargedNanos = Math.min(now - began, mostChargedNanos);
             lightReaders.charge(next.tenant, chargedNanos);
             if (isPaced) {
-                pace.finished(now - began, now);
+                runningPaced--;
+                budget.charge(Work.BACKLOG, (now - began) / NANOS_PER_BYTE - DEPOSIT_BYTES);
             } else {
                 lightReaders.finished(chargedNanos);
             }

@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 
 /**
  * Makes sure that a consumer that has fallen behind can gain on its producer, however little time the
- * {@link BacklogPace} gives: for each byte that its partition grows, it may read two without waiting. A consumer is known
+ * budget for background work gives: for each byte that its partition grows, it may read two without waiting. A consumer is known
  * by where its last read ended, so each of a partition's consumers has its own credit.
  */
 final class CatchUpReadCredits {

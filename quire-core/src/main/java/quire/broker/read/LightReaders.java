@@ -6,8 +6,8 @@ import java.util.Map;
 import quire.model.entry.CommittedBatch;
 
 /**
- * The tenants that have had little of the reader threads lately. The {@link BacklogPace} stops all reading for a tick at
- * a time when another tenant's reads or writes slow the node, so these may go ahead of it, one read at a time and for a twentieth of a thread.
+ * The tenants that have had little of the reader threads lately. One slow read of another tenant can leave
+ * the budget for backlogs in debt for a second, so these may go ahead of it, one read at a time and for a twentieth of a thread.
  */
 final class LightReaders {
     private static final long NANOS_PER_TICK = 5_000_000;
@@ -21,10 +21,10 @@ final class LightReaders {
     private static final long NANOS_PER_BYTE = 2;
     private static final long FORGOTTEN_NANOS = 100_000;
 
-    /** In a larger crowd each is light, and together they are what the pace must hold back. */
+    /** In a larger crowd each is light, and together they are what the budget must hold back. */
     private static final int MOST_TENANTS_WAITING = 8;
 
-    /** Fades by an eighth at each tick, which is slowly enough that a heavy reader stays heavy through a rest. */
+    /** Fades by an eighth at each tick, which is slowly enough that a heavy reader stays heavy while it waits. */
     private final Map<String, Long> recentNanos = new HashMap<>();
 
     private long spentNanos;

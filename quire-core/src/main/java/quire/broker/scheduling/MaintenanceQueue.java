@@ -20,12 +20,17 @@ public final class MaintenanceQueue {
 
     /** Does nothing if that source already has several tasks waiting. */
     public void offer(Object source, Runnable task) {
+        offer(source, Runnable::run, task);
+    }
+
+    /** The same for a task that must first be let through by the gate. It counts as waiting meanwhile. */
+    public void offer(Object source, Executor gate, Runnable task) {
         if (waiting.getOrDefault(source, 0) < MAX_WAITING_PER_SOURCE) {
             waiting.merge(source, 1, Integer::sum);
-            thread.execute(() -> {
+            gate.execute(() -> thread.execute(() -> {
                 waiting.computeIfPresent(source, (_, count) -> count == 1 ? null : count - 1);
                 task.run();
-            });
+            }));
         }
     }
 }

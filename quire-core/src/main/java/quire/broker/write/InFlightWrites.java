@@ -25,7 +25,6 @@ final class InFlightWrites {
     private final BooleanSupplier isDiskBacklogged;
     private final LongSupplier nanos;
     private final Telemetry telemetry;
-    private final LongConsumer ackLatencies;
     private final ArrayDeque<Appended> appended = new ArrayDeque<>();
     private int appendedCost;
 
@@ -39,8 +38,7 @@ final class InFlightWrites {
             LongConsumer commitDelays,
             BooleanSupplier isDiskBacklogged,
             LongSupplier nanos,
-            Telemetry telemetry,
-            LongConsumer ackLatencies) {
+            Telemetry telemetry) {
         this.replica = replica;
         this.led = led;
         this.window = window;
@@ -48,7 +46,6 @@ final class InFlightWrites {
         this.isDiskBacklogged = isDiskBacklogged;
         this.nanos = nanos;
         this.telemetry = telemetry;
-        this.ackLatencies = ackLatencies;
     }
 
     boolean hasRoom() {
@@ -100,7 +97,6 @@ final class InFlightWrites {
             commitDelays.accept(nowNanos - done.admittedNanos());
             long tookNanos = nowNanos - done.write().arrivedNanos();
             telemetry.acknowledged(done.write().topic().tenant(), done.write().batch(), tookNanos);
-            ackLatencies.accept(tookNanos);
             if (done.isRepeat()) {
                 DuplicateBatches.acknowledge(led, done.write(), done.baseOffset());
             } else {

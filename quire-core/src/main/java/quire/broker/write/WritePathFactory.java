@@ -25,7 +25,7 @@ public final class WritePathFactory {
     private final BooleanSupplier isDiskBacklogged;
     private final Host host;
     private final Telemetry telemetry;
-    private final LongConsumer ackLatencies;
+    private final LongConsumer quietDelays;
 
     public WritePathFactory(
             InFlightWindow quietWindow,
@@ -36,7 +36,7 @@ public final class WritePathFactory {
             BooleanSupplier isDiskBacklogged,
             Host host,
             Telemetry telemetry,
-            LongConsumer ackLatencies) {
+            LongConsumer quietDelays) {
         this.quietWindow = quietWindow;
         this.hotWindow = hotWindow;
         this.space = space;
@@ -45,7 +45,7 @@ public final class WritePathFactory {
         this.isDiskBacklogged = isDiskBacklogged;
         this.host = host;
         this.telemetry = telemetry;
-        this.ackLatencies = ackLatencies;
+        this.quietDelays = quietDelays;
     }
 
     public WritePath create(LocalJournal journal, LeaderLog log, LedJournal view, Runnable settleSoon) {
@@ -78,12 +78,12 @@ public final class WritePathFactory {
                 isHot ? _ -> {} : this::onQuietCommit,
                 isDiskBacklogged,
                 host::elapsedNanos,
-                telemetry,
-                isHot ? _ -> {} : ackLatencies);
+                telemetry);
     }
 
     private void onQuietCommit(long delayNanos) {
         quietWindow.onCommit(delayNanos);
         hotWindow.onCommit(delayNanos);
+        quietDelays.accept(delayNanos);
     }
 }

@@ -50,7 +50,7 @@ class CatchUpBudgetTest {
     @Test
     void aNewRateHoldsFromTheNextTick() {
         budget.setRate(10 * MIB);
-        budget.tick(0);
+        budget.tick();
 
         budget.spend(10 * MIB / Ticks.PER_SECOND);
 
@@ -60,7 +60,7 @@ class CatchUpBudgetTest {
     private void copyForAMinute(int bytesPerSecond) {
         for (int tick = 0; tick < 60 * Ticks.PER_SECOND; tick++) {
             budget.spend(bytesPerSecond / Ticks.PER_SECOND);
-            budget.tick(0);
+            budget.tick();
         }
     }
 
@@ -73,27 +73,5 @@ class CatchUpBudgetTest {
         budget.tryStart(3);
         assertThat(IntStream.of(1, 2, 3).map(journal -> budget.grantReplies(journal, true)))
                 .containsExactly(3, 3, 3);
-    }
-
-    @Test
-    void copiesGiveWayToABusyDiskButNotForEver() {
-        budget.tryStart(1);
-        assertThat(ticksGivenAway(10, MIB)).isZero();
-        assertThat(ticksGivenAway(3 * CatchUpBudget.COURTESY_TICKS, 20 * MIB)).isEqualTo(CatchUpBudget.COURTESY_TICKS);
-
-        budget.finish(1);
-        assertThat(ticksGivenAway(30, 20 * MIB)).isZero();
-
-        budget.tryStart(2);
-        assertThat(ticksGivenAway(CatchUpBudget.COURTESY_TICKS, 20 * MIB)).isEqualTo(30);
-    }
-
-    private int ticksGivenAway(int ticks, long unflushedBytes) {
-        int given = 0;
-        for (int i = 0; i < ticks; i++) {
-            budget.tick(unflushedBytes);
-            given += budget.isGivingWay() ? 1 : 0;
-        }
-        return given;
     }
 }

@@ -2,6 +2,7 @@ package quire.broker.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import quire.model.budget.BackgroundBudget;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -16,7 +17,7 @@ import quire.model.Ticks;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
 
-/** A node whose producers are always slower than when it was calm, so that its readers get the least time there is. */
+/** A node whose producers are always late, so that its readers get the least time there is. */
 class BacklogReadsTest {
     private static final int MIB = 1 << 20;
     private static final long MILLI = 1_000_000;
@@ -25,7 +26,8 @@ class BacklogReadsTest {
     private final Queue<Runnable> readers = new ArrayDeque<>();
     private final List<String> readsMade = new ArrayList<>();
     private long now;
-    private final BacklogReads reads = new BacklogReads(readers::add, () -> now);
+    private final BackgroundBudget budget = new BackgroundBudget(() -> now);
+    private final BacklogReads reads = new BacklogReads(readers::add, budget, () -> now);
     /** Every batch is one message of 1 MiB, and the hot partition is the only one that grows. */
     private long hotEnd = 100;
 
@@ -66,13 +68,20 @@ class BacklogReadsTest {
         for (int tick = 0; tick < ticks; tick++) {
             hotEnd += 5;
             for (long end = now + Ticks.MILLIS * MILLI; now < end; now += MILLI / 10) {
-                reads.acknowledged(now / 100);
+                reads.startWaiting();
                 if (!readers.isEmpty()) {
                     readers.remove().run();
                 }
             }
-            reads.tick();
+            lateTick();
         }
+    }
+
+    private void lateTick() {
+        budget.onQuietCommit(MILLI);
+        budget.onQuietCommit(50 * MILLI);
+        budget.tick();
+        reads.tick();
     }
 
     @Test
@@ -218,8 +227,7 @@ class BacklogReadsTest {
     void aHundredSmallFetchesASecondStayLightHoweverLongTheyGoOn() {
         for (int fetch = 0; fetch < 500; fetch++) {
             if (fetch % 10 == 0) {
-                reads.acknowledged(50 * MILLI);
-                reads.tick();
+                lateTick();
             }
             reads.fetch("acme", MIB, new BacklogReads.Consumer(7, 10L * fetch, () -> 1000), () -> {
                 now += 10 * MILLI;

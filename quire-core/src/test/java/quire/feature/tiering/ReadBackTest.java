@@ -3,6 +3,7 @@ package quire.feature.tiering;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import quire.model.budget.AmpleBudget;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
@@ -36,7 +37,7 @@ class ReadBackTest {
             () -> 1,
             () -> Restoration.NONE,
             () -> SimulatedBucket.ALONE,
-            Runnable::run);
+            Runnable::run, AmpleBudget.create());
 
     private void callAndDamage(Runnable call) {
         call.run();

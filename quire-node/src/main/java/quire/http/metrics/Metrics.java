@@ -1,5 +1,8 @@
 package quire.http.metrics;
 
+import quire.spi.BudgetService;
+import quire.model.budget.Work;
+import quire.model.budget.BackgroundBudget;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
@@ -55,6 +58,7 @@ public final class Metrics {
         metrics.traffic(report.engine());
         metrics.replication(report.engine().counters());
         metrics.moves(report.engine().moves());
+        metrics.background(node.broker().service(BudgetService.class).budget());
         metrics.compaction(node.broker().service(Cleaner.class).totals());
         metrics.out.counter("quire.peer.sent.bytes", node.peerSentBytes(), "Sent to other nodes, mostly to replicate.");
         report.engine().replicas().forEach(replica -> metrics.journal(replica, cluster));
@@ -207,6 +211,18 @@ public final class Metrics {
         out.counter("quire.copied.bytes", counters.copiedBytes(), "Copied for replicas too far behind to follow.");
         out.counter("quire.metadata.commits", counters.metadataCommits(), "Controller commits applied here.");
         out.counter("quire.metadata.bytes", counters.metadataBytes(), "The size of those commits.");
+    }
+
+    private void background(BackgroundBudget budget) {
+        out.counter("quire.quiet.late.seconds", budget.lateSeconds(), "Time in which the quiet journals that it leads missed their aim.");
+        for (Work work : Work.values()) {
+            out.gauge(
+                    "quire.background.allowed.bytes",
+                    budget.bytesPerSecond(work),
+                    "What that kind of background work may take a second.",
+                    "work",
+                    work.name().toLowerCase(Locale.ROOT));
+        }
     }
 
     private void moves(BrokerStatus.Moves moves) {

@@ -3,6 +3,7 @@ package quire.feature.tiering.bucket;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
+import quire.model.budget.BackgroundBudget;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,7 @@ public final class BucketService implements NodeService {
     private final Supplier<Restoration> restoration;
     private final Supplier<ClusterRoll> roll;
     private final PrefixClaim claim;
+    private final BackgroundBudget budget;
     private final BucketTraffic traffic = new BucketTraffic();
     private final RefusedDeletions refusedDeletions = new RefusedDeletions();
     private long ticks;
@@ -50,11 +52,13 @@ public final class BucketService implements NodeService {
             LongSupplier clusterId,
             Supplier<Restoration> restoration,
             Supplier<ClusterRoll> roll,
-            Executor engine) {
+            Executor engine,
+            BackgroundBudget budget) {
+        this.budget = budget;
         this.restoration = restoration;
         this.connection = host == null
                 ? null
-                : new Connection(host, new RetryingBucket(host.bucket(), host.random(), traffic, restoration));
+                : new Connection(host, new RetryingBucket(host.bucket(), host.random(), traffic, restoration, budget));
         this.buffers = new BufferPool(host == null ? 0 : 2 * host.settings().memoryBytes());
         this.clusterId = clusterId;
         this.roll = roll;
@@ -164,9 +168,9 @@ public final class BucketService implements NodeService {
         return connection().host().catalogSecret().get();
     }
 
-    /** See {@link UploadPace}. */
-    public void setStarved(boolean isStarved) {
-        connection().bucket().setStarved(isStarved);
+    /** Every PUT is charged to it here. Those who read in the background ask it themselves. */
+    public BackgroundBudget budget() {
+        return budget;
     }
 
     public BucketTraffic traffic() {

@@ -1,5 +1,7 @@
 package quire.feature.tiering.bucket;
 
+import quire.model.budget.Work;
+import quire.model.budget.BackgroundBudget;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -30,6 +32,9 @@ final class RetryingBucket implements Bucket {
 
     static final int DEADLINE_TICKS = Ticks.ofMillis(70_000);
 
+    /** What a small PUT is charged. Fewer of them still carry all the bytes, since objects grow while they wait. */
+    private static final int LEAST_PUT_BYTES = 4 << 20;
+
     private static final int NEVER = Integer.MAX_VALUE;
 
     private final Bucket bucket;
@@ -37,16 +42,10 @@ final class RetryingBucket implements Bucket {
     private final BucketTraffic traffic;
     private final Supplier<Restoration> restoration;
     private final Set<Call<?>> open;
-    private final UploadPace pace;
+    private final BackgroundBudget budget;
 
-    RetryingBucket(Bucket bucket, RandomGenerator random, BucketTraffic traffic, Supplier<Restoration> restoration) {
-        this(
-                bucket,
-                random,
-                traffic,
-                restoration,
-                Collections.synchronizedSet(new LinkedHashSet<>()),
-                new UploadPace());
+    RetryingBucket(Bucket bucket, RandomGenerator random, BucketTraffic traffic, Supplier<Restoration> restoration, BackgroundBudget budget) {
+        this(bucket, random, traffic, restoration, Collections.synchronizedSet(new LinkedHashSet<>()), budget);
     }
 
     private RetryingBucket(
@@ -55,8 +54,8 @@ final class RetryingBucket implements Bucket {
             BucketTraffic traffic,
             Supplier<Restoration> restoration,
             Set<Call<?>> open,
-            UploadPace pace) {
-        this.pace = pace;
+            BackgroundBudget budget) {
+        this.budget = budget;
         this.restoration = restoration;
         this.open = open;
         this.bucket = bucket;
@@ -72,7 +71,7 @@ final class RetryingBucket implements Bucket {
                 key,
                 bytes,
                 () -> bucket.put(key, parts.stream().map(ByteBuffer::duplicate).toList()));
-        pace.inTurn(() -> {
+        budget.inTurn(Work.UPLOAD, Math.max(bytes, LEAST_PUT_BYTES), () -> {
             var _ = call.start();
         });
         return call.result;
@@ -122,7 +121,7 @@ final class RetryingBucket implements Bucket {
 
     @Override
     public Bucket under(String prefix) {
-        return new RetryingBucket(bucket.under(prefix), random, traffic, restoration, open, pace);
+        return new RetryingBucket(bucket.under(prefix), random, traffic, restoration, open, budget);
     }
 
     /** A restored cluster finds its predecessors' objects where they lie. Their keys begin with their cluster's id. */
@@ -135,12 +134,7 @@ final class RetryingBucket implements Bucket {
         return bucket;
     }
 
-    void setStarved(boolean isStarved) {
-        pace.setStarved(isStarved);
-    }
-
     void tick() {
-        pace.tick();
         for (Call<?> call : open.toArray(Call<?>[]::new)) {
             call.tick();
         }

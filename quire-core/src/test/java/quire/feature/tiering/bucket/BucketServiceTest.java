@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import quire.model.budget.AmpleBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -35,7 +36,7 @@ class BucketServiceTest {
             () -> clusterId,
             () -> Restoration.NONE,
             () -> SimulatedBucket.ALONE,
-            Runnable::run);
+            Runnable::run, AmpleBudget.create());
 
     private void run(int ticks) {
         for (int i = 0; i < ticks; i++) {

@@ -2,6 +2,7 @@ package quire.feature.tiering.bucket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import quire.model.budget.AmpleBudget;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,7 +45,7 @@ class PrefixClaimTest {
                 () -> CLUSTER,
                 () -> Restoration.NONE,
                 () -> new ClusterRoll(node, NODES, NODES, 2, 2, hasUploads),
-                Runnable::run);
+                Runnable::run, AmpleBudget.create());
         running.put(node, service);
         run();
         return service;

@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import quire.model.budget.AmpleBudget;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -89,7 +90,7 @@ final class LoneLeader {
                 cluster::clusterId,
                 cluster::restoration,
                 () -> SimulatedBucket.ALONE,
-                tasks::add);
+                tasks::add, AmpleBudget.create());
         var barrier = new ReadBarrier(0, cluster, tasks::add, () -> completedFuture(true), () -> true);
         var row = new JournalRow(
                 0, 1, EPOCH, 0, List.of(0), List.of(new Member(0, EPOCH_ID, 1)), JournalRow.NOBODY, 0, kind);

@@ -1,0 +1,116 @@
+package quire.model.budget;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import quire.model.Ticks;
+
+/**
+ * Paces all of a node's background {@link Work}. It shares the CPU, the disk and the links with producers, and which of those
+ * runs out first depends on the machine. So this watches the result: every kind's rate is halved at each tick in which quiet
+ * writes miss their aim, and grows while they meet it and that kind wants more. No kind gets less than its floor.
+ *
+ * <p>A piece of any size may go unless its kind is in debt. Any thread may call it, but for the methods that say otherwise.
+ */
+public final class BackgroundBudget {
+    private static final int LAST_SECOND = (1 << Ticks.PER_SECOND) - 1;
+
+    private final LongSupplier nanos;
+    private final QuietDelay delay = new QuietDelay();
+    private final WorkRate[] rates;
+    private final long[] grownBytes = new long[Work.values().length];
+    private final AtomicInteger waiting = new AtomicInteger();
+
+    /** A bit for each tick, the latest lowest. */
+    private volatile int lateTicks;
+
+    private volatile long lateTicksEver;
+
+    public BackgroundBudget(LongSupplier nanos) {
+        this.nanos = nanos;
+        this.rates = Arrays.stream(Work.values())
+                .map(work -> new WorkRate(work, nanos.getAsLong()))
+                .toArray(WorkRate[]::new);
+    }
+
+    /** For work that asks again by itself, at least at each tick. */
+    public boolean tryTake(Work work, long bytes) {
+        return rateOf(work).tryTake(bytes, nanos.getAsLong());
+    }
+
+    /** For what turned out to cost more than was taken, or less if negative. */
+    public void charge(Work work, long bytes) {
+        rateOf(work).charge(bytes);
+    }
+
+    /**
+     * Runs the task at once if it may, or else later and in order, on whichever thread finds that it may. So it should only
+     * start something. The caller bounds how many it has waiting.
+     */
+    public void inTurn(Work work, long bytes, Runnable task) {
+        waiting.incrementAndGet();
+        rateOf(work).add(bytes, task);
+        runWaiting(rateOf(work));
+    }
+
+    /** The work has so much more to do because of what is being written, and must outrun that. For the engine thread. */
+    public void noteGrowth(Work work, int bytes) {
+        grownBytes[work.ordinal()] += bytes;
+    }
+
+    /**
+     * For the engine thread.
+     *
+     * @param delayNanos how long a batch in a quiet journal took from its admission to its commit
+     */
+    public void onQuietCommit(long delayNanos) {
+        delay.onCommit(delayNanos);
+    }
+
+    /** For the engine thread. */
+    public void tick() {
+        QuietDelay.Verdict verdict = delay.tick();
+        int late = verdict == QuietDelay.Verdict.LATE ? 1 : 0;
+        lateTicks = (lateTicks << 1 | late) & LAST_SECOND;
+        lateTicksEver = lateTicksEver + late;
+        for (int work = 0; work < rates.length; work++) {
+            rates[work].tick(verdict, grownBytes[work], nanos.getAsLong());
+            grownBytes[work] = 0;
+        }
+        runWaiting();
+    }
+
+    /** Starts what has become due. The more often it is called, the more evenly work is spread between ticks. */
+    public void runWaiting() {
+        if (waiting.get() > 0) {
+            for (WorkRate rate : rates) {
+                runWaiting(rate);
+            }
+        }
+    }
+
+    private void runWaiting(WorkRate rate) {
+        while (rate.takeNext(nanos.getAsLong()) instanceof Runnable task) {
+            waiting.decrementAndGet();
+            task.run();
+        }
+    }
+
+    /** Whether quiet writes have missed their aim in the last second more often than one pause would explain. */
+    public boolean areQuietWritesLate() {
+        return Integer.bitCount(lateTicks) > 2;
+    }
+
+    /** Since the node started, in ticks in which quiet writes missed their aim. */
+    public double lateSeconds() {
+        return (double) lateTicksEver / Ticks.PER_SECOND;
+    }
+
+    public long bytesPerSecond(Work work) {
+        return (long) rateOf(work).bytesPerSecond();
+    }
+
+    private WorkRate rateOf(Work work) {
+        return rates[work.ordinal()];
+    }
+}
