@@ -93,7 +93,7 @@ class Peak:
             --stock-tenants 0 --request-timeout 3s --quiet-retention 3m --hot-clients {self.options.hot_tenants}""".split()
         if not self.options.shared_connections:
             common += ["--own-connections", "--tenant-passwords", self.cluster.folder / "passwords"]
-        return Generator(self.options, self.cluster, cores, name, [*common, *words], heap="4g")
+        return Generator(self.options, self.cluster, cores, name, [*common, *words], heap="4g", flags="-XX:+UseZGC")
 
     def follow(self):
         for line in self.load.lines():

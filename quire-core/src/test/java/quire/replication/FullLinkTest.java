@@ -2,6 +2,7 @@ package quire.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import quire.model.budget.AmpleBudget;
 import quire.model.budget.BackgroundBudget;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,7 +138,7 @@ class FullLinkTest {
 
         @Override
         public BackgroundBudget background() {
-            return new BackgroundBudget(() -> 0);
+            return AmpleBudget.create();
         }
 
         @Override
