@@ -1,13 +1,13 @@
 package quire.replication;
 
-import quire.model.budget.Work;
-import quire.model.budget.BackgroundBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import quire.model.Headroom;
 import quire.model.Network;
 import quire.model.Ticks;
+import quire.model.budget.BackgroundBudget;
+import quire.model.budget.Work;
 import quire.model.entry.Entry;
 import quire.model.entry.JournalLog;
 import quire.model.metadata.JournalRow;

@@ -1,12 +1,12 @@
 package quire.replication;
 
-import quire.model.budget.Work;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import quire.model.Headroom;
 import quire.model.Ticks;
+import quire.model.budget.Work;
 import quire.model.entry.Entry;
 import quire.model.entry.JournalLog;
 import quire.model.entry.Payload;

@@ -2,8 +2,6 @@ package quire.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import quire.model.budget.AmpleBudget;
-import quire.model.budget.BackgroundBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -13,6 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.Headroom;
 import quire.model.Message;
 import quire.model.Ticks;
+import quire.model.budget.AmpleBudget;
+import quire.model.budget.BackgroundBudget;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.Entry;
 import quire.model.entry.JournalLog;

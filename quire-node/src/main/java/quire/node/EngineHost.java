@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Host;
 import quire.broker.engine.Engine;
-import quire.feature.tiering.bucket.BucketService;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaServer;
 import quire.kafka.batch.KafkaBatchFormat;

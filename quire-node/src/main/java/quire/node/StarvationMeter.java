@@ -1,6 +1,5 @@
 package quire.node;
 
-import java.util.Arrays;
 import quire.model.Ticks;
 
 /** How long one thread has lately run, and waited for a core. */

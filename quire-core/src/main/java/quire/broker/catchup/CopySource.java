@@ -1,25 +1,25 @@
 package quire.broker.catchup;
 
-import quire.replication.ReplicationContext;
-import quire.broker.replica.LocalJournal;
-import quire.model.entry.Entry;
-import quire.model.Ticks;
-import quire.model.budget.Work;
-import quire.model.budget.BackgroundBudget;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import quire.broker.replica.LocalJournal;
 import quire.broker.scheduling.MaintenanceQueue;
 import quire.model.Network;
 import quire.model.OffsetRange;
+import quire.model.Ticks;
+import quire.model.budget.BackgroundBudget;
+import quire.model.budget.Work;
 import quire.model.entry.CommittedBatch;
+import quire.model.entry.Entry;
 import quire.model.entry.Payload;
 import quire.partition.Partition;
 import quire.protocol.CopyMessage.SomeBatches;
 import quire.protocol.CopyMessage.WantBatches;
+import quire.replication.ReplicationContext;
 import quire.storage.Replica;
 
 /**
@@ -47,7 +47,12 @@ public final class CopySource {
     private final int replyBytes;
     private int chaseTicksLeft;
 
-    public CopySource(LocalJournal journal, ReplicationContext node, MaintenanceQueue maintenance, Executor engine, int replyBytes) {
+    public CopySource(
+            LocalJournal journal,
+            ReplicationContext node,
+            MaintenanceQueue maintenance,
+            Executor engine,
+            int replyBytes) {
         this.journal = journal;
         this.replica = journal.replica();
         this.network = node;
@@ -81,7 +86,9 @@ public final class CopySource {
     }
 
     static int bytesOf(SomeBatches answer) {
-        return answer.batches().stream().mapToInt(batch -> batch.bytes().length()).sum();
+        return answer.batches().stream()
+                .mapToInt(batch -> batch.bytes().length())
+                .sum();
     }
 
     public void onApplied(Entry entry) {

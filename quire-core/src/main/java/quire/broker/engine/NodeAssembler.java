@@ -1,7 +1,5 @@
 package quire.broker.engine;
 
-import quire.spi.BudgetService;
-import quire.model.budget.BackgroundBudget;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +46,11 @@ import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.ClusterRoll;
 import quire.feature.tiering.read.TierReader;
 import quire.model.Headroom;
+import quire.model.budget.BackgroundBudget;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Route;
+import quire.spi.BudgetService;
 import quire.spi.EngineConfig;
 import quire.spi.Feature;
 import quire.spi.HeapRoom;

@@ -1,15 +1,14 @@
 package quire.broker.journal;
 
-import quire.broker.catchup.CatchUpRounds;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.catchup.CatchUp;
 import quire.broker.catchup.CatchUpBudget;
+import quire.broker.catchup.CatchUpRounds;
 import quire.broker.catchup.KeptCopies;
 import quire.broker.catchup.RangePuller;
 import quire.broker.catchup.TrimPollTimer;
 import quire.broker.replica.LocalJournal;
-import quire.model.Ticks;
 import quire.partition.JournalState;
 import quire.protocol.CopyMessage;
 import quire.protocol.ReplicationMessage;
@@ -72,8 +71,7 @@ public final class FollowerRole {
             case ReplicationMessage.Probe _ -> follower.describeLog();
             case ReplicationMessage.TooFarBehind(var _, var _, long start)
             when catchUp == null && !follower.hasReached(start) -> {
-                catchUp =
-                        new CatchUp(journal, context, budget, pullers.get(), kept, rounds);
+                catchUp = new CatchUp(journal, context, budget, pullers.get(), kept, rounds);
                 catchUp.proceed();
             }
             default -> {}

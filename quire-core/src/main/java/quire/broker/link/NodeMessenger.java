@@ -1,6 +1,5 @@
 package quire.broker.link;
 
-import quire.model.budget.BackgroundBudget;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -8,6 +7,7 @@ import quire.broker.status.Telemetry;
 import quire.model.Message;
 import quire.model.Network;
 import quire.model.ToController;
+import quire.model.budget.BackgroundBudget;
 import quire.model.metadata.JournalRequest;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;

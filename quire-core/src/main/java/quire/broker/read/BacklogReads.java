@@ -1,7 +1,5 @@
 package quire.broker.read;
 
-import quire.model.budget.Work;
-import quire.model.budget.BackgroundBudget;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -18,6 +16,8 @@ import org.slf4j.LoggerFactory;
 import quire.broker.history.ReadScheduler;
 import quire.model.FairQueue;
 import quire.model.WatchedFuture;
+import quire.model.budget.BackgroundBudget;
+import quire.model.budget.Work;
 import quire.model.entry.CommittedBatch;
 
 /**
@@ -226,9 +226,7 @@ public final class BacklogReads implements ReadScheduler {
     }
 
     private synchronized @Nullable Runnable takeNext() {
-        if (runningOnCredit < AT_ONCE
-                && !earned.isEmpty()
-                && earned.poll(_ -> true) instanceof Runnable read) {
+        if (runningOnCredit < AT_ONCE && !earned.isEmpty() && earned.poll(_ -> true) instanceof Runnable read) {
             runningOnCredit++;
             return () -> runOnCredit(read);
         }

@@ -2,7 +2,6 @@ package quire.broker.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import quire.model.budget.BackgroundBudget;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -14,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quire.broker.history.ReadScheduler.Read;
 import quire.model.Ticks;
+import quire.model.budget.BackgroundBudget;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
 

@@ -3,7 +3,6 @@ package quire.feature.tiering;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import quire.model.budget.AmpleBudget;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
@@ -14,6 +13,7 @@ import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectWriter;
 import quire.feature.tiering.object.ReadBack;
+import quire.model.budget.AmpleBudget;
 import quire.model.codec.MalformedException;
 import quire.model.metadata.Restoration;
 import quire.spi.BucketException;
@@ -37,7 +37,8 @@ class ReadBackTest {
             () -> 1,
             () -> Restoration.NONE,
             () -> SimulatedBucket.ALONE,
-            Runnable::run, AmpleBudget.create());
+            Runnable::run,
+            AmpleBudget.create());
 
     private void callAndDamage(Runnable call) {
         call.run();

@@ -1,8 +1,5 @@
 package quire.http.metrics;
 
-import quire.spi.BudgetService;
-import quire.model.budget.Work;
-import quire.model.budget.BackgroundBudget;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
@@ -30,6 +27,8 @@ import quire.http.inventory.SharedAnswer;
 import quire.http.report.ClusterReport;
 import quire.http.report.NodeStatusReport;
 import quire.kafka.KafkaStats;
+import quire.model.budget.BackgroundBudget;
+import quire.model.budget.Work;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeCondition;
@@ -39,6 +38,7 @@ import quire.model.metadata.Topology;
 import quire.quorum.QuorumStatus;
 import quire.security.SecurityFolder;
 import quire.security.Tls;
+import quire.spi.BudgetService;
 import quire.storage.Store;
 import quire.storage.StoreStats;
 
@@ -214,7 +214,10 @@ public final class Metrics {
     }
 
     private void background(BackgroundBudget budget) {
-        out.counter("quire.quiet.late.seconds", budget.lateSeconds(), "Time in which the quiet journals that it leads missed their aim.");
+        out.counter(
+                "quire.quiet.late.seconds",
+                budget.lateSeconds(),
+                "Time in which the quiet journals that it leads missed their aim.");
         for (Work work : Work.values()) {
             out.gauge(
                     "quire.background.allowed.bytes",

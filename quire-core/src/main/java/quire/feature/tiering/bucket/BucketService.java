@@ -3,7 +3,6 @@ package quire.feature.tiering.bucket;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
-import quire.model.budget.BackgroundBudget;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.Ticks;
+import quire.model.budget.BackgroundBudget;
 import quire.model.codec.MalformedException;
 import quire.model.metadata.Restoration;
 import quire.spi.Bucket;

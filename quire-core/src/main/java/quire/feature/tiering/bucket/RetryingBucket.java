@@ -1,7 +1,5 @@
 package quire.feature.tiering.bucket;
 
-import quire.model.budget.Work;
-import quire.model.budget.BackgroundBudget;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -14,6 +12,8 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import quire.model.Ticks;
 import quire.model.WatchedFuture;
+import quire.model.budget.BackgroundBudget;
+import quire.model.budget.Work;
 import quire.model.metadata.Restoration;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
@@ -44,7 +44,12 @@ final class RetryingBucket implements Bucket {
     private final Set<Call<?>> open;
     private final BackgroundBudget budget;
 
-    RetryingBucket(Bucket bucket, RandomGenerator random, BucketTraffic traffic, Supplier<Restoration> restoration, BackgroundBudget budget) {
+    RetryingBucket(
+            Bucket bucket,
+            RandomGenerator random,
+            BucketTraffic traffic,
+            Supplier<Restoration> restoration,
+            BackgroundBudget budget) {
         this(bucket, random, traffic, restoration, Collections.synchronizedSet(new LinkedHashSet<>()), budget);
     }
 

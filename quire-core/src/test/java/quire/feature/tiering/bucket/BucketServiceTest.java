@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import quire.model.budget.AmpleBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import quire.feature.tiering.SimulatedBucket;
 import quire.feature.tiering.SimulatedBucket.Fault;
 import quire.feature.tiering.bucket.BucketTraffic.Request;
+import quire.model.budget.AmpleBudget;
 import quire.model.codec.MalformedException;
 import quire.model.metadata.Restoration;
 import quire.spi.BucketHost;
@@ -36,7 +36,8 @@ class BucketServiceTest {
             () -> clusterId,
             () -> Restoration.NONE,
             () -> SimulatedBucket.ALONE,
-            Runnable::run, AmpleBudget.create());
+            Runnable::run,
+            AmpleBudget.create());
 
     private void run(int ticks) {
         for (int i = 0; i < ticks; i++) {

@@ -2,7 +2,6 @@ package quire.feature.tiering.bucket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import quire.model.budget.AmpleBudget;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quire.feature.tiering.SimulatedBucket;
+import quire.model.budget.AmpleBudget;
 import quire.model.metadata.Address;
 import quire.model.metadata.Change;
 import quire.model.metadata.ChangeSet;
@@ -45,7 +45,8 @@ class PrefixClaimTest {
                 () -> CLUSTER,
                 () -> Restoration.NONE,
                 () -> new ClusterRoll(node, NODES, NODES, 2, 2, hasUploads),
-                Runnable::run, AmpleBudget.create());
+                Runnable::run,
+                AmpleBudget.create());
         running.put(node, service);
         run();
         return service;

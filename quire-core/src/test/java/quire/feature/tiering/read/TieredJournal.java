@@ -3,7 +3,6 @@ package quire.feature.tiering.read;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import quire.model.budget.AmpleBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ import quire.feature.tiering.state.TierEntry;
 import quire.feature.tiering.state.TierMap;
 import quire.feature.tiering.state.Tiers;
 import quire.model.OffsetRange;
+import quire.model.budget.AmpleBudget;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
@@ -61,7 +61,13 @@ final class TieredJournal implements ReplicaView {
         var settings = new BucketSettings(0, 1000, 64 * blockBytes, blockBytes, memoryBytes);
         var host = new BucketHost(bucket, settings, Runnable::run, new SplittableRandom(2), () -> 0, () -> new byte[0]);
         reader = new TierReader(
-                new BucketService(host, () -> 1, () -> Restoration.NONE, () -> SimulatedBucket.ALONE, engine::add, AmpleBudget.create()),
+                new BucketService(
+                        host,
+                        () -> 1,
+                        () -> Restoration.NONE,
+                        () -> SimulatedBucket.ALONE,
+                        engine::add,
+                        AmpleBudget.create()),
                 engine::add);
         apply(new Payload.EpochStart(5));
     }

@@ -5,7 +5,6 @@ import static java.time.Duration.ofMinutes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import quire.model.budget.AmpleBudget;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -31,6 +30,7 @@ import quire.feature.tiering.state.Tiers;
 import quire.model.Headroom;
 import quire.model.OffsetRange;
 import quire.model.Outcome;
+import quire.model.budget.AmpleBudget;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchView;
 import quire.model.entry.CommittedBatch;
@@ -90,7 +90,8 @@ final class LoneLeader {
                 cluster::clusterId,
                 cluster::restoration,
                 () -> SimulatedBucket.ALONE,
-                tasks::add, AmpleBudget.create());
+                tasks::add,
+                AmpleBudget.create());
         var barrier = new ReadBarrier(0, cluster, tasks::add, () -> completedFuture(true), () -> true);
         var row = new JournalRow(
                 0, 1, EPOCH, 0, List.of(0), List.of(new Member(0, EPOCH_ID, 1)), JournalRow.NOBODY, 0, kind);
