@@ -7,7 +7,7 @@
 
 **The plan.** Six nodes at a fifth of the rate first, and thirty only if those keep up. Each machine has six cores and its node four of them, since the virtual network takes over one.
 
-`benchmarks/fleet` ran with TLS, logins, and 1,000 tenants a node, each with its own connections and a group. There was no bucket. Nodes had `-Xms2g -Xmx2g -XX:+AlwaysPreTouch`.
+`benchmarks/fleet` ran with TLS, logins, and 1,000 tenants a node, each with its own connections and groups. There was no bucket. Nodes had `-Xms2g -Xmx2g -XX:+AlwaysPreTouch`.
 The machines were virtual, with a round trip of 2 ms at best, and their traffic went through tunnels that used their cores. Each row is one run.
 
 **The limit** is [the relay](../../benchmarks/floor/README.md) on the same machines. It sends and flushes the same bytes, and has no TLS, groups or logic.
@@ -15,6 +15,7 @@ The machines were virtual, with a round trip of 2 ms at best, and their traffic 
 ## Six nodes on overloaded hosts
 
 Both sets of machines lost cores to their hosts as soon as they used the network, so that **even the relay fell behind**.
+By mistake each tenant had five or six groups and not one, since `--idle-groups` counts for each generator. So Quire also had that many times the idle requests.
 
 | set | | offered | quiet ack p50; p99, ms | hot read p99, s | verified |
 |---|---|--:|---|--:|---|
@@ -26,7 +27,7 @@ Both sets of machines lost cores to their hosts as soon as they used the network
 | | **Without rounds** | 150,000 | **76; 381** | **1.3** | All 9.8 million |
 | | With rounds (0e54e26b), on the same data | 150,000 | not totalled; 1,671 on one generator | 2.4 there | On one generator of six |
 
-The generators that gave no verdict had waited 90 s for metadata or a coordinator. A generator's groups share one connection for those questions, which is the likely cause. It wasn't traced.
+The generators that gave no verdict had waited 90 s for metadata or a coordinator. Their 6,000 groups shared one connection to each node for those questions, and each answer waits for a round trip to the controller. Each now asks on a connection of its own.
 
 Where the second set's time went, over 40 s at 150,000 a second. The ninth decile of six machines is the highest.
 

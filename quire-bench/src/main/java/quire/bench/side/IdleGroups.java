@@ -130,10 +130,10 @@ final class IdleGroups extends SideLoad {
         }
 
         private MetadataResponseTopic startPolls() {
-            MetadataResponseData metadata = shared.cluster.metadata(List.of(topic));
+            MetadataResponseData metadata = lookUp();
             while (!hasLeaders(metadata) && running()) {
                 Pause.until(System.nanoTime() + shared.workload.retryBackoff.toNanos());
-                metadata = shared.cluster.metadata(List.of(topic));
+                metadata = lookUp();
             }
             lookUpAt = System.nanoTime() + METADATA_MAX_AGE_NANOS;
             MetadataResponseTopic described = metadata.topics().iterator().next();
@@ -150,6 +150,10 @@ final class IdleGroups extends SideLoad {
                 }
             });
             return described;
+        }
+
+        private MetadataResponseData lookUp() {
+            return shared.cluster.askApart(cluster -> cluster.metadata(List.of(topic)));
         }
 
         private static boolean hasLeaders(MetadataResponseData metadata) {

@@ -215,7 +215,7 @@ final class LoneMember {
     private <T extends ApiMessage> T call(ApiMessage request, Supplier<T> empty, ToIntFunction<T> errorCode) {
         while (true) {
             if (coordinator == null) {
-                coordinator = load.shared.cluster.coordinatorOf(groupId);
+                coordinator = load.shared.cluster.askApart(cluster -> cluster.coordinatorOf(groupId));
             }
             Optional<T> answer = sender.call(coordinator, request, empty.get())
                     .filter(given -> !(Errors.forCode((short) errorCode.applyAsInt(given))

@@ -45,6 +45,15 @@ public final class Cluster {
         this.patience = patience;
     }
 
+    /** A node answers a connection's questions one by one, so a crowd that shared one would time out on a slow network. */
+    public <T> T askApart(Function<Cluster, T> question) {
+        try (RequestSender own = sender.another()) {
+            var apart = new Cluster(own, addresses, patience);
+            apart.turn.set(turn.getAndIncrement());
+            return question.apply(apart);
+        }
+    }
+
     /** Checks that the cluster speaks our versions, and returns its brokers by id. */
     public Map<Integer, InetSocketAddress> discover() {
         var apis = retry(

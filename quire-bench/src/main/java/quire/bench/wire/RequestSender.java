@@ -28,6 +28,11 @@ public final class RequestSender implements AutoCloseable {
         this.timeout = timeout;
     }
 
+    /** The same client on new connections. */
+    RequestSender another() {
+        return new RequestSender(loop, identity, timeout);
+    }
+
     /** Returns the filled response, or nothing if the connection failed. Not for responses that carry records. */
     public <T extends ApiMessage> Optional<T> call(InetSocketAddress broker, ApiMessage request, T response) {
         return exchange(
