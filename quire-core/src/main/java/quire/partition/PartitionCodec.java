@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import quire.model.PartitionMap;
 import quire.model.Piece;
 import quire.model.codec.ByteReader;
@@ -55,11 +54,14 @@ final class PartitionCodec {
     }
 
     private static LongBuffer evictionsOf(List<Partition> present) {
-        return LongBuffer.wrap(present.stream()
-                .filter(Partition::hasEvicted)
-                .map(Partition::eviction)
-                .flatMapToLong(each -> LongStream.of(each.pieceId(), each.localStart(), each.bytesBefore()))
-                .toArray());
+        LongBuffer rows = LongBuffer.allocate(EVICTION_WORDS * present.size());
+        for (Partition partition : present) {
+            if (partition.hasEvicted()) {
+                var eviction = partition.eviction();
+                rows.put(eviction.pieceId()).put(eviction.localStart()).put(eviction.bytesBefore());
+            }
+        }
+        return rows.flip();
     }
 
     /** Applies what was written, to the partitions and to their totals. */

@@ -25,7 +25,7 @@ public record KafkaConfig(
     public record NewTopics(boolean autoCreate, int partitions) {}
 
     /**
-     * @param memoryBytes for writes being served. Replies being sent may take as much again, and other requests half as much.
+     * @param memoryBytes for writes being served. Replies being sent may take as much again, and other requests and reads from disk half as much each.
      * @param sessionBytes for fetch sessions. It has no ceiling, since every partition that is being read needs some.
      * @param idleTimeout closes a connection that asks nothing for this long
      * @param stallTimeout closes a connection that takes this long to finish sending a request, or to read a reply

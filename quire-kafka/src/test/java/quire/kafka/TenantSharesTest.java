@@ -143,6 +143,37 @@ class TenantSharesTest {
     }
 
     @Test
+    void readsOfACrowdOfTenantsLeftWaitingForTheDisk() {
+        Requests.write(acme, "acme.orders", 0, batch("x".repeat(200_000)));
+        node.broker.diskTurn = new CompletableFuture<>();
+        List<RawClient> readers = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            String tenant = "reader" + i;
+            node.setQuotas(tenant, Map.of());
+            Topic old = node.broker.createTopic(tenant + ".old", 1);
+            RawClient reader = node.connectAs(tenant);
+            Requests.write(reader, old.name(), 0, batch("x".repeat(50_000)));
+            node.broker.log(old.partitionId(0)).isOnDisk = true;
+            reader.send(Requests.fetch(old, 0));
+            readers.add(reader);
+        }
+        mallory.addAll(readers);
+        await("each reads or waits in line", () -> node.server.stats().parkedFetches() + node.broker.diskReads.get() == 20);
+
+        assertThat(node.server.stats().heldReplyBytes()).isLessThan(MEMORY_BYTES);
+        assertThat(Requests.values(acme.call(Requests.fetch(orders, 0), FetchResponseData.class)))
+                .hasSize(1);
+        try (RawClient second = node.connectAs("reader0")) {
+            assertThat(second.call(new MetadataRequestData().setTopics(null), MetadataResponseData.class)
+                            .topics())
+                    .hasSize(1);
+        }
+        node.broker.diskTurn.complete(true);
+        assertThat(Requests.values(readers.getFirst().receive(FetchResponseData.class))).hasSize(1);
+        await("all have been answered", () -> node.server.stats().parkedFetches() == 0);
+    }
+
+    @Test
     void largeRepliesToSmallRequestsLeftUnread() {
         connect(12);
         mallory.forEach(deaf -> deaf.send(describe("mallory.", 12)));

@@ -28,6 +28,7 @@ import quire.bench.load.Payloads;
 import quire.bench.wire.BatchBuilder;
 import quire.bench.wire.Cluster;
 import quire.bench.wire.ErrorCodes;
+import quire.bench.wire.NameStyle;
 import quire.bench.wire.ProduceBody;
 import quire.bench.wire.RequestSender;
 
@@ -83,10 +84,20 @@ final class RemotePartition {
 
     /** @param timestamp ListOffsets' mark for the earliest or the latest */
     long offset(RequestSender sender, long timestamp) {
+        return offset(sender, NameStyle.asCreated(), timestamp);
+    }
+
+    /** For a login that may have another name for the topic. */
+    long offset(RequestSender sender, NameStyle names, long timestamp) {
+        while (!names.isKnown()) {
+            MetadataResponseData answer = retry(
+                    via -> sender.call(via.leader, NameStyle.questionAbout(via.topicId), new MetadataResponseData()));
+            names.learn(topic, answer);
+        }
         var request = new ListOffsetsRequestData()
                 .setReplicaId(-1)
                 .setTopics(List.of(new ListOffsetsTopic()
-                        .setName(topic)
+                        .setName(names.say(topic))
                         .setPartitions(List.of(new ListOffsetsPartition()
                                 .setPartitionIndex(index)
                                 .setTimestamp(timestamp)))));

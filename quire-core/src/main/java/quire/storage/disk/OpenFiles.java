@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Keeps the most recently used files of a directory open, so that descriptors don't grow with retained data. */
@@ -16,7 +19,10 @@ final class OpenFiles {
     private static final int LIMIT = 128;
 
     private final Path directory;
-    private final LinkedHashMap<String, Handle> handles = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<String, Handle> handles = new ConcurrentHashMap<>();
+    /** The clock by which uses are dated. */
+    private volatile long openings;
+
     private boolean closed;
 
     OpenFiles(Path directory) {
@@ -29,53 +35,88 @@ final class OpenFiles {
         final ExactReads exactReads;
         /** Such a file stays open, because a failed write-back might not be reported to a later descriptor. */
         volatile boolean unsynced;
-        /** The cache counts as one. */
-        private int users = 1;
+        /** The cache counts as one. At zero it can't be borrowed. */
+        private final AtomicInteger users = new AtomicInteger(1);
+        /** Only a hint, so threads needn't agree on it. */
+        private long lastUse;
 
         private Handle(Path path) throws IOException {
             this.channel = FileChannel.open(path, READ, WRITE);
             this.exactReads = new ExactReads(path);
         }
 
+        /** Interrupting one reader closes the channel for all. */
+        private boolean tryBorrow() {
+            lastUse = openings;
+            return channel.isOpen() && users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+        }
+
+        /** Nobody can write to it while this looks at {@link #unsynced}. */
+        private boolean closeIfIdle() {
+            if (!users.compareAndSet(1, 0)) {
+                return false;
+            }
+            if (unsynced) {
+                users.set(1);
+                return false;
+            }
+            closeDescriptors();
+            return true;
+        }
+
         @Override
         public void close() {
-            if (release(this)) {
-                closeQuietly(channel);
-                exactReads.close();
+            if (users.decrementAndGet() == 0) {
+                closeDescriptors();
             }
+        }
+
+        private void closeDescriptors() {
+            closeQuietly(channel);
+            exactReads.close();
         }
     }
 
-    synchronized Handle borrow(String name) throws IOException {
+    /** It takes no lock if the file is open, since every batch of a backlog may need a read of its own. */
+    Handle borrow(String name) throws IOException {
+        return handles.get(name) instanceof Handle handle && handle.tryBorrow() ? handle : open(name);
+    }
+
+    private synchronized Handle open(String name) throws IOException {
         if (closed) {
             throw new ClosedChannelException();
         }
-        Handle handle = handles.get(name);
-        // Interrupting one reader closes the channel for all.
-        if (handle == null || !handle.channel.isOpen()) {
-            if (handles.remove(name) instanceof Handle broken) {
-                broken.close();
-            }
-            evictIfFull();
-            handle = new Handle(directory.resolve(name));
-            handles.put(name, handle);
+        if (handles.get(name) instanceof Handle handle && handle.tryBorrow()) {
+            return handle;
         }
-        handle.users++;
+        if (handles.remove(name) instanceof Handle broken) {
+            broken.close();
+        }
+        evictIfFull();
+        var handle = new Handle(directory.resolve(name));
+        handle.lastUse = ++openings;
+        handle.users.incrementAndGet();
+        handles.put(name, handle);
         return handle;
     }
 
     private void evictIfFull() {
-        for (var oldestFirst = handles.values().iterator(); handles.size() >= LIMIT && oldestFirst.hasNext(); ) {
-            Handle handle = oldestFirst.next();
-            if (handle.users == 1 && !handle.unsynced) {
-                oldestFirst.remove();
-                handle.close();
-            }
+        while (handles.size() >= LIMIT && leastUsedIdle() instanceof String name) {
+            handles.computeIfPresent(name, (_, handle) -> handle.closeIfIdle() ? null : handle);
         }
     }
 
-    private synchronized boolean release(Handle handle) {
-        return --handle.users == 0;
+    private @Nullable String leastUsedIdle() {
+        String least = null;
+        long leastUse = Long.MAX_VALUE;
+        for (var each : handles.entrySet()) {
+            Handle handle = each.getValue();
+            if (handle.lastUse < leastUse && !handle.unsynced && handle.users.get() == 1) {
+                least = each.getKey();
+                leastUse = handle.lastUse;
+            }
+        }
+        return least;
     }
 
     /** Closing a deleted file frees its blocks, which is slow, so it happens outside the lock. */

@@ -212,7 +212,7 @@ public final class RunIndex {
                     publish(inputs, output.finish());
                     return true;
                 }
-                if (isLive.test(entry) && !MergedCursor.overrides(last, entry)) {
+                if (!MergedCursor.overrides(last, entry) && isLive.test(entry)) {
                     output.add(entry);
                     last = entry;
                 }

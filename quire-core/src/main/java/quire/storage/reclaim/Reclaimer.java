@@ -46,7 +46,7 @@ public final class Reclaimer {
 
     private final StoreConfig config;
     private final DataFiles files;
-    private final Predicate<IndexEntry> isLive;
+    private final Predicate<IndexEntry> isRetained;
     private final SegmentRewrite.Factory rewrites;
     private final FileRetirer retirer;
     private final TablesOfContents contents;
@@ -88,7 +88,7 @@ public final class Reclaimer {
     public Reclaimer(
             StoreConfig config,
             DataFiles files,
-            Predicate<IndexEntry> isLive,
+            Predicate<IndexEntry> isRetained,
             SegmentRewrite.Factory rewrites,
             FileRetirer retirer,
             TablesOfContents contents,
@@ -99,7 +99,7 @@ public final class Reclaimer {
 
         this.config = config;
         this.files = files;
-        this.isLive = isLive;
+        this.isRetained = isRetained;
         this.rewrites = rewrites;
         this.retirer = retirer;
         this.contents = contents;
@@ -265,7 +265,7 @@ public final class Reclaimer {
         unsurveyed.remove(usage);
         if (!usage.isUpToDate(snapshot) || usage.file.isDamaged()) {
             long liveBefore = usage.liveBatchBytes();
-            contents.read(usage.file, entries -> usage.survey(entries.filter(isLive), snapshot));
+            contents.read(usage.file, entries -> usage.survey(entries.filter(isRetained), snapshot));
             locatedDeadBytes += liveBefore - usage.liveBatchBytes();
         }
         if (contents.mayHideBatches(usage.file)) {

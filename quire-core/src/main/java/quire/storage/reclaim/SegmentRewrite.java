@@ -40,7 +40,7 @@ public final class SegmentRewrite {
 
     private final List<FileUsage> inputs;
     private final ServedRecords served;
-    private final Predicate<IndexEntry> isLive;
+    private final Predicate<IndexEntry> isRetained;
     /** The inputs that must stay, each with its first batch that could not be read. */
     private final Map<FileUsage, IndexEntry> obstacles = new HashMap<>();
 
@@ -55,7 +55,7 @@ public final class SegmentRewrite {
     public SegmentRewrite(
             List<FileUsage> inputs,
             TablesOfContents contents,
-            Predicate<IndexEntry> isLive,
+            Predicate<IndexEntry> isRetained,
             RecordReader records,
             ServedRecords served,
             RewriteOutput output,
@@ -63,13 +63,13 @@ public final class SegmentRewrite {
             throws IOException {
         this.inputs = inputs;
         this.served = served;
-        this.isLive = isLive;
+        this.isRetained = isRetained;
         this.records = records;
         this.output = output;
         this.stepBytes = stepBytes;
         List<IndexCursor> tables = new ArrayList<>();
         for (FileUsage input : inputs) {
-            tables.add(contents.open(input.file).filter(isLive));
+            tables.add(contents.open(input.file).filter(isRetained));
             if (contents.mayHideBatches(input.file)) {
                 partlyKnown.add(input);
             }
@@ -112,7 +112,7 @@ public final class SegmentRewrite {
             }
         } else if (record != null) {
             copy(entry, record);
-        } else if (isLive.test(entry)) {
+        } else if (isRetained.test(entry)) {
             obstacles.putIfAbsent(input, entry);
         }
     }

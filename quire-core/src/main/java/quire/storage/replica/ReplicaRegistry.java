@@ -35,10 +35,13 @@ public final class ReplicaRegistry {
     }
 
     public boolean isLive(IndexEntry entry) {
-        ReplicaContents replica = byKey.get(entry.replica());
-        return replica != null
-                && replica.retains(entry)
+        return isRetained(entry)
                 && files.holding(entry.address()) instanceof DataFile file
                 && entry.address() + entry.recordBytes() <= file.end();
+    }
+
+    /** The same for an entry that is known to lie in a file that is in use. Finding the file takes most of the time. */
+    public boolean isRetained(IndexEntry entry) {
+        return byKey.get(entry.replica()) instanceof ReplicaContents replica && replica.retains(entry);
     }
 }

@@ -15,6 +15,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.RequestContext;
 import quire.kafka.compat.ClientSoftware;
+import quire.kafka.net.share.DiskReadMemory;
 import quire.kafka.net.share.ReplyMemory;
 import quire.kafka.net.share.RequestMemory;
 import quire.kafka.net.share.Share;
@@ -99,6 +100,10 @@ public final class InFlightRequest {
 
     public ReplyMemory replies() {
         return share.replies();
+    }
+
+    public DiskReadMemory diskReads() {
+        return share.diskReads();
     }
 
     /** The most partitions that its client may have an event loop go through at once. */

@@ -11,6 +11,7 @@ import quire.kafka.compat.ConsumerProfile;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.net.LongPollTimers;
 import quire.kafka.net.Loop;
+import quire.kafka.net.share.FetchMemory;
 import quire.model.WatchedFuture;
 import quire.spi.LeadershipWait;
 
@@ -198,7 +199,7 @@ final class DelayedFetch implements Runnable {
         if (responseBuilder == null) {
             responseBuilder = new FetchResponseBuilder(
                     session,
-                    new FetchRecordCollector(loop, inFlight.replies(), inFlight.allowance(), maxBytes),
+                    new FetchRecordCollector(inFlight, maxBytes),
                     arrival,
                     full,
                     readsCommitted);
@@ -221,7 +222,7 @@ final class DelayedFetch implements Runnable {
         } else if (records.needsDisk()) {
             await(records.readFromDisk(), loop::executeBulk, this::acceptReads);
         } else if (records.isStarved() && !due) {
-            waitForMemory();
+            waitForMemory(records.lackingMemory());
         } else if (records.awaitsOnlyTheBucket() && !hasWaitedForBucket && !hurried && !response.results.refusesAny()) {
             waitForBucket();
         } else if ((due || immediate || records.sizeBytes() >= minBytes || records.shouldNotWait())
@@ -274,12 +275,12 @@ final class DelayedFetch implements Runnable {
         }
     }
 
-    private void waitForMemory() {
+    private void waitForMemory(FetchMemory lacking) {
         if (placeInLine == null) {
             placeInLine = this::onMemory;
             setDeadline(STARVED_MILLIS + loop.clock().random().nextInt(STARVED_MILLIS));
         }
-        inFlight.replies().joinLine(placeInLine);
+        lacking.joinLine(placeInLine);
         become(State.PARKED);
     }
 
@@ -363,6 +364,7 @@ final class DelayedFetch implements Runnable {
         }
         if (placeInLine != null) {
             inFlight.replies().leaveLine(placeInLine);
+            inFlight.diskReads().leaveLine(placeInLine);
         }
         if (responseBuilder != null) {
             responseBuilder.records.close();

@@ -10,7 +10,10 @@ import java.util.function.IntFunction;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.cluster.Location;
+import quire.kafka.net.InFlightRequest;
 import quire.kafka.net.Loop;
+import quire.kafka.net.share.DiskReadMemory;
+import quire.kafka.net.share.FetchMemory;
 import quire.kafka.net.share.ReplyMemory;
 import quire.kafka.quota.ConnectionAllowance;
 import quire.model.entry.CommittedBatch;
@@ -38,6 +41,7 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
 
     private final Loop loop;
     private final ReplyMemory memory;
+    private final DiskReadMemory readMemory;
     private final ConnectionAllowance allowance;
     private final int clientLimitBytes;
     /** Those that need the disk. */
@@ -59,10 +63,11 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
     private boolean anyReadFailed;
     private @Nullable ByteBuf lent;
 
-    FetchRecordCollector(Loop loop, ReplyMemory memory, ConnectionAllowance allowance, int clientLimitBytes) {
-        this.loop = loop;
-        this.memory = memory;
-        this.allowance = allowance;
+    FetchRecordCollector(InFlightRequest request, int clientLimitBytes) {
+        this.loop = request.loop();
+        this.memory = request.replies();
+        this.readMemory = request.diskReads();
+        this.allowance = request.allowance();
         this.clientLimitBytes = Math.max(0, clientLimitBytes);
     }
 
@@ -78,6 +83,11 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
     /** There are records to send, but no memory for any of them. */
     boolean isStarved() {
         return (outOfMemory || readsCancelled) && sizeBytes == 0;
+    }
+
+    /** What it is {@link #isStarved starved} of. */
+    FetchMemory lackingMemory() {
+        return readsCancelled && !memory.isScarce() ? readMemory : memory;
     }
 
     /** Forgets that it was starved. */
@@ -185,7 +195,9 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
     CompletableFuture<List<DiskRead>> readFromDisk() {
         usedDisk = true;
         // Reads hold their memory while they queue, so a crowd of them must leave some for consumers that keep up.
-        if (memory.isScarce() && backlogs.removeIf(backlog -> memory.isExhausted() || !backlog.isUrgent())) {
+        boolean isExhausted = readMemory.isExhausted() || (memory.isScarce() && memory.isExhausted());
+        if ((memory.isScarce() || readMemory.isScarce())
+                && backlogs.removeIf(backlog -> isExhausted || !backlog.isUrgent())) {
             readsCancelled = true;
             leftSomeBehind = true;
         }
@@ -197,14 +209,14 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
         }
         backlogs.clear();
         reservedBytes = reads.mostBytes();
-        memory.add(reservedBytes);
+        readMemory.add(reservedBytes);
         readsUnderWay = reads;
         return reads.start();
     }
 
     /** Serves the deferred partitions in their order, which is also that of the reads. Returns true if any failed. */
     boolean accept(List<DiskRead> reads) {
-        memory.add(-reservedBytes);
+        readMemory.add(-reservedBytes);
         reservedBytes = 0;
         readsUnderWay = null;
         List<Claim> claims = List.copyOf(deferred);
@@ -282,6 +294,7 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
         if (readsUnderWay != null) {
             readsUnderWay.cancel();
         }
-        memory.add(-(sizeBytes + reservedBytes));
+        memory.add(-sizeBytes);
+        readMemory.add(-reservedBytes);
     }
 }

@@ -4,7 +4,7 @@ package quire.kafka.net.share;
  * A share of the memory for replies, from when they are read or built until their sockets take them. Any thread may ask
  * how full it is.
  */
-public final class ReplyMemory extends MemoryShare<Runnable> {
+public final class ReplyMemory extends FetchMemory {
     /** A reply this small is sent even when the share is exhausted. */
     public static final int LIGHT_BYTES = 32 << 10;
 
@@ -19,43 +19,22 @@ public final class ReplyMemory extends MemoryShare<Runnable> {
         this.isTenants = isTenants;
     }
 
-    public void add(long bytes) {
-        hold(bytes);
-    }
-
-    /** Runs the task once memory isn't scarce and those that came before it have had some. */
-    public void joinLine(Runnable task) {
-        enqueue(task, false);
-        pool.callWaitingSoon();
-    }
-
-    public void leaveLine(Runnable task) {
-        dequeue(task);
-    }
-
-    @Override
-    void callNext() {
-        if (!line.isEmpty() && !isScarce()) {
-            Runnable next = line.getFirst();
-            dequeue(next);
-            next.run();
-        }
-    }
-
     /** How large one reply should be just now. It shrinks as memory fills. */
     public int allowance() {
-        return Math.clamp((limit() - held()) / 4, LIGHT_BYTES, MOST_PER_REPLY);
+        return isExhausted() ? LIGHT_BYTES : Math.clamp((limit() - held()) / 4, LIGHT_BYTES, MOST_PER_REPLY);
     }
 
     public boolean affords(int replyBytes) {
         return !isExhausted() || (replyBytes <= LIGHT_BYTES && !isFull());
     }
 
+    @Override
     public boolean isScarce() {
         return held() > limit() / 2;
     }
 
     /** Each share may go over by one large reply, so a crowd of them can exhaust the pool for all. */
+    @Override
     public boolean isExhausted() {
         return held() >= limit() || pool.used.get() > 4 * pool.limit;
     }

@@ -16,6 +16,7 @@ public record Share(
         RequestMemory messages,
         RequestMemory questions,
         ReplyMemory replies,
+        DiskReadMemory diskReads,
         SideQueue background,
         SideQueue inspector,
         @Nullable LoopTime time,
@@ -24,6 +25,7 @@ public record Share(
         return messages.isIdle()
                 && questions.isIdle()
                 && replies.held() == 0
+                && diskReads.held() == 0
                 && background.isIdle()
                 && inspector.isIdle();
     }

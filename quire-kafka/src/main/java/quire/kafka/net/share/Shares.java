@@ -23,12 +23,14 @@ public final class Shares {
     private final MemoryPool messages;
     private final MemoryPool questions;
     private final MemoryPool replies;
+    private final MemoryPool diskReads;
     private final Executor threads;
     private final FrontEndClock clock;
     private final Executor afterOthers;
     private final Map<String, Member> byTenant = new HashMap<>();
     private final Leftovers leftovers = new Leftovers();
     private final ReplyMemory commonReplies;
+    private final DiskReadMemory commonDiskReads;
     private final SideQueue commonBackground;
     private final SideQueue commonInspector;
 
@@ -46,7 +48,9 @@ public final class Shares {
         messages = new MemoryPool(memoryBytes, loop, huge);
         questions = new MemoryPool(memoryBytes / 2, loop, huge);
         replies = new MemoryPool(memoryBytes, loop, huge);
+        diskReads = new MemoryPool(memoryBytes / 2, loop, huge);
         commonReplies = new ReplyMemory(replies, false);
+        commonDiskReads = new DiskReadMemory(diskReads, false);
         commonBackground = new SideQueue(threads, clock);
         commonInspector = new SideQueue(threads, clock);
     }
@@ -58,6 +62,7 @@ public final class Shares {
                     new RequestMemory(messages, null),
                     new RequestMemory(questions, null),
                     commonReplies,
+                    commonDiskReads,
                     commonBackground,
                     commonInspector,
                     null,
@@ -73,6 +78,7 @@ public final class Shares {
                 new RequestMemory(messages, tenant),
                 new RequestMemory(questions, tenant),
                 new ReplyMemory(replies, true),
+                new DiskReadMemory(diskReads, true),
                 new SideQueue(threads, clock),
                 new SideQueue(threads, clock),
                 new LoopTime(afterOthers),
@@ -104,7 +110,7 @@ public final class Shares {
     }
 
     public long replyBytes() {
-        return replies.used.get();
+        return replies.used.get() + diskReads.used.get();
     }
 
     public long waitingRequests() {
