@@ -1,6 +1,7 @@
 package quire.spi;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Topic;
@@ -13,8 +14,16 @@ public interface NodeService extends ClusterState.Observer {
     /** Called once, at the start. Replies to {@link PeerCalls}, and what is for a {@link JournalPart}, need no subscription. */
     default void subscribe(Inbox inbox) {}
 
-    /** Called every {@link quire.model.Ticks#MILLIS} milliseconds, without making up for missed calls. */
+    /**
+     * Called every {@link quire.model.Ticks#MILLIS} milliseconds, without making up for missed calls. Any other event may
+     * come between two services' ticks.
+     */
     default void tick() {}
+
+    /** For a service whose tick would hold up the engine for long: it hands over pieces instead, which run in order later. */
+    default void splitTick(Consumer<Runnable> pieces) {
+        pieces.accept(this::tick);
+    }
 
     /** The node's copy of the metadata has advanced, and its replicas have been brought in line with that. */
     default void onMetadata() {}

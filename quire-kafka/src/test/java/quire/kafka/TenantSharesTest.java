@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -146,7 +147,7 @@ class TenantSharesTest {
     void readsOfACrowdOfTenantsLeftWaitingForTheDisk() {
         Requests.write(acme, "acme.orders", 0, batch("x".repeat(200_000)));
         node.broker.diskTurn = new CompletableFuture<>();
-        List<RawClient> readers = new ArrayList<>();
+        Map<RawClient, Topic> readers = new LinkedHashMap<>();
         for (int i = 0; i < 20; i++) {
             String tenant = "reader" + i;
             node.setQuotas(tenant, Map.of());
@@ -154,11 +155,15 @@ class TenantSharesTest {
             RawClient reader = node.connectAs(tenant);
             Requests.write(reader, old.name(), 0, batch("x".repeat(50_000)));
             node.broker.log(old.partitionId(0)).isOnDisk = true;
-            reader.send(Requests.fetch(old, 0));
-            readers.add(reader);
+            readers.put(reader, old);
         }
-        mallory.addAll(readers);
-        await("each reads or waits in line", () -> node.server.stats().parkedFetches() + node.broker.diskReads.get() == 20);
+        mallory.addAll(readers.keySet());
+        readers.forEach((reader, old) -> {
+            long before = node.server.stats().requests();
+            reader.send(Requests.fetch(old, 0));
+            await("it has begun", () -> node.server.stats().requests() > before);
+        });
+        acme.ping();
 
         assertThat(node.server.stats().heldReplyBytes()).isLessThan(MEMORY_BYTES);
         assertThat(Requests.values(acme.call(Requests.fetch(orders, 0), FetchResponseData.class)))
@@ -169,7 +174,7 @@ class TenantSharesTest {
                     .hasSize(1);
         }
         node.broker.diskTurn.complete(true);
-        assertThat(Requests.values(readers.getFirst().receive(FetchResponseData.class))).hasSize(1);
+        assertThat(Requests.values(mallory.getFirst().receive(FetchResponseData.class))).hasSize(1);
         await("all have been answered", () -> node.server.stats().parkedFetches() == 0);
     }
 

@@ -91,6 +91,7 @@ final class EngineHost implements Host {
     private final Store store;
     private final PeerLinks links;
     private final Engine engine;
+    private final TickTurns tickTurns;
     private final PeerReceiver receiver;
     private volatile Supplier<List<NodeCondition>> faults = List::of;
     private volatile @Nullable KafkaServer frontEnd;
@@ -151,6 +152,10 @@ final class EngineHost implements Host {
                 PARTITIONS_PER_TURN,
                 settings.get(Settings.FAILURE_SILENCE_MS));
         this.engine = new Engine(engineConfig, this, store);
+        this.tickTurns = new TickTurns(
+                engine::continueTick,
+                task -> loop.schedule(() -> fatalErrors.run(task), 0, TimeUnit.NANOSECONDS),
+                System::nanoTime);
     }
 
     /** The queue has no limit, since the engine may not block. Each caller bounds what it has waiting instead. */
@@ -180,7 +185,8 @@ final class EngineHost implements Host {
         starvation.tick();
         freezes.tick(System.nanoTime());
         links.tick();
-        engine.tick();
+        engine.beginTick();
+        tickTurns.start();
     }
 
     /** In turns of the loop that takes the calls, so that a pause doesn't count as time in which nobody called. */

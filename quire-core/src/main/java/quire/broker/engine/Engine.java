@@ -95,10 +95,19 @@ public final class Engine implements Broker {
         return node.notices;
     }
 
-    /** Called every {@link quire.model.Ticks#MILLIS} milliseconds, without making up for missed calls. */
-    public void tick() {
-        node.services.tick();
+    /**
+     * Called every {@link quire.model.Ticks#MILLIS} milliseconds, without making up for missed calls. It finishes the last
+     * tick if need be, and leaves all of the new one to {@link #continueTick}.
+     */
+    public void beginTick() {
+        node.services.beginTick();
+    }
+
+    /** Does the tick's next piece, and returns whether any is left. Any other event may come between two pieces. */
+    public boolean continueTick() {
+        boolean hasMore = node.services.continueTick();
         node.scheduler.schedule();
+        return hasMore;
     }
 
     /** Any thread may call it. */

@@ -1,9 +1,11 @@
 package quire.broker.engine;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class NodeServices implements Inbox, ClusterState.Observer {
     private final List<NodeService> all = new ArrayList<>();
     private final List<Subscription<?>> subscriptions = new ArrayList<>();
     private final Map<Class<?>, Subscription<?>[]> byKind = new IdentityHashMap<>();
+    private final Queue<Runnable> restOfTick = new ArrayDeque<>();
 
     /** Only while the node is being put together. */
     void add(NodeService service) {
@@ -81,8 +84,19 @@ final class NodeServices implements Inbox, ClusterState.Observer {
                 .toList();
     }
 
-    void tick() {
-        all.forEach(NodeService::tick);
+    void beginTick() {
+        while (!restOfTick.isEmpty()) {
+            continueTick();
+        }
+        all.forEach(service -> service.splitTick(restOfTick::add));
+    }
+
+    /** Returns whether any piece is left. */
+    boolean continueTick() {
+        if (restOfTick.poll() instanceof Runnable piece) {
+            piece.run();
+        }
+        return !restOfTick.isEmpty();
     }
 
     void onMetadata() {

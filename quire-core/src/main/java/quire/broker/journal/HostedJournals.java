@@ -222,8 +222,8 @@ public final class HostedJournals implements Store.Listener, NodeService {
     }
 
     @Override
-    public void tick() {
-        hosted.values().forEach(HostedJournal::tick);
+    public void splitTick(Consumer<Runnable> pieces) {
+        hosted.keySet().forEach((int id) -> pieces.accept(() -> withJournal(id, HostedJournal::tick)));
     }
 
     public void leaveAll() {
