@@ -11,7 +11,6 @@ import quire.storage.log.StoreSnapshot;
 /** How much of a data file was live when it was last surveyed. Until then, all of it is taken to be. */
 public final class FileUsage {
     private static final long NEVER = Long.MIN_VALUE;
-    private static final long REST_MILLIS = 500;
     private static final int MOST_TURNS_SKIPPED = 15;
 
     final DataFile file;
@@ -28,7 +27,7 @@ public final class FileUsage {
     private long liveBytes;
     private long liveBatchBytes;
     private long surveyedAtDeaths = NEVER;
-    private long restsUntilMillis = NEVER;
+    private long lastTurnMillis = NEVER;
     private long mostlyDeadSinceMillis = Long.MAX_VALUE;
     private int fruitlessSurveys;
     private int turnsToSkip;
@@ -67,8 +66,8 @@ public final class FileUsage {
     }
 
     /** Dead bytes may lie where no survey can find them, and then the same few files must not be asked without end. */
-    boolean isWorthSurveying(StoreSnapshot snapshot) {
-        return !isUpToDate(snapshot) && snapshot.nowMillis() >= restsUntilMillis;
+    boolean isWorthSurveying(StoreSnapshot snapshot, long restMillis) {
+        return !isUpToDate(snapshot) && snapshot.nowMillis() >= lastTurnMillis + restMillis;
     }
 
     /** Whether its last survey found more of it dead than the one before. */
@@ -85,7 +84,7 @@ public final class FileUsage {
             return false;
         }
         turnsToSkip--;
-        restsUntilMillis = snapshot.nowMillis() + REST_MILLIS;
+        lastTurnMillis = snapshot.nowMillis();
         return true;
     }
 
@@ -107,7 +106,7 @@ public final class FileUsage {
         liveBytes = bytes;
         liveBatchBytes = batchBytes;
         surveyedAtDeaths = snapshot.deaths();
-        restsUntilMillis = snapshot.nowMillis() + REST_MILLIS;
+        lastTurnMillis = snapshot.nowMillis();
         if (liveFraction() <= RewritePolicy.MOSTLY_DEAD) {
             mostlyDeadSinceMillis = Math.min(mostlyDeadSinceMillis, snapshot.nowMillis());
         }

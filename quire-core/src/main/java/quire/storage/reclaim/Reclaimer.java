@@ -38,6 +38,11 @@ public final class Reclaimer {
     private static final long RETRY_MILLIS = 1_000;
     private static final int FILES_PER_MILLI_OF_REST = 64;
 
+    // Between two surveys of one file.
+    private static final long LEAST_REST_MILLIS = 500;
+    private static final long MOST_REST_MILLIS = 3_000;
+    private static final long SURVEYED_BYTES_PER_MILLI = 1 << 20;
+
     /** Dead bytes that pass for live can keep a file of four times their size from being rewritten. */
     private static final int NEGLIGIBLE_BYTES = 1 << 20;
 
@@ -226,7 +231,7 @@ public final class Reclaimer {
         if (unlocatedDeadBytes <= tolerated) {
             return false;
         }
-        FileUsage next = nextToSurvey(snapshot);
+        FileUsage next = nextToSurvey(snapshot, isShortOfSpace ? LEAST_REST_MILLIS : restBetweenSurveys());
         if (next == null) {
             // They must be in the segment that is being written.
             log.requestCloseIfMostlyDead(unlocatedDeadBytes);
@@ -239,9 +244,14 @@ public final class Reclaimer {
         return true;
     }
 
-    private @Nullable FileUsage nextToSurvey(StoreSnapshot snapshot) {
+    /** Where data is short-lived, every file is always due. The surveys' cost would then grow as the square of the rate. */
+    private long restBetweenSurveys() {
+        return Math.clamp(fileBytes / SURVEYED_BYTES_PER_MILLI, LEAST_REST_MILLIS, MOST_REST_MILLIS);
+    }
+
+    private @Nullable FileUsage nextToSurvey(StoreSnapshot snapshot, long restMillis) {
         passOverUpToDate(snapshot);
-        if (!surveyOrder.isEmpty() && surveyOrder.getFirst().isWorthSurveying(snapshot)) {
+        if (!surveyOrder.isEmpty() && surveyOrder.getFirst().isWorthSurveying(snapshot, restMillis)) {
             return surveyOrder.getFirst();
         }
         return unsurveyed.isEmpty() ? null : unsurveyed.getFirst();

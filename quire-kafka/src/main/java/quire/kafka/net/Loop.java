@@ -237,9 +237,13 @@ public final class Loop implements ReadBarrier.Scheduler {
     private void enforceDeadlines() {
         seconds++;
         shares.forgetIdleTenants();
-        connections.stream()
-                .filter(Connection::isOverdue)
-                .toList()
-                .forEach(connection -> connection.drop("it was silent, read nothing or had no login for too long"));
+        // Thousands of connections take milliseconds to look at.
+        for (Connection connection : connections) {
+            executeBulk(() -> {
+                if (connections.contains(connection) && connection.isOverdue()) {
+                    connection.drop("it was silent, read nothing or had no login for too long");
+                }
+            });
+        }
     }
 }
