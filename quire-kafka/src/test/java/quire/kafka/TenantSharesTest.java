@@ -174,7 +174,8 @@ class TenantSharesTest {
                     .hasSize(1);
         }
         node.broker.diskTurn.complete(true);
-        assertThat(Requests.values(mallory.getFirst().receive(FetchResponseData.class))).hasSize(1);
+        assertThat(Requests.values(mallory.getFirst().receive(FetchResponseData.class)))
+                .hasSize(1);
         await("all have been answered", () -> node.server.stats().parkedFetches() == 0);
     }
 

@@ -33,7 +33,8 @@ final class BacklogReaders extends SideLoad {
             long connectAt = start + (measureFrom - start) / 2 * reader / count;
             spawn(() -> {
                 Pause.until(connectAt);
-                ClientIdentity identity = shared.workload.credentials().of(List.of(layout.tenantName(layout.tenantOf(id))));
+                ClientIdentity identity =
+                        shared.workload.credentials().of(List.of(layout.tenantName(layout.tenantOf(id))));
                 NameStyle names = ClientIdentity.namesOf(identity);
                 try (var sender = new RequestSender(shared.nextLoop(), identity, shared.workload.requestTimeout)) {
                     long offset = partition.offset(sender, names, ListOffsetsRequest.EARLIEST_TIMESTAMP);

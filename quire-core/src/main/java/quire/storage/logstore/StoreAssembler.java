@@ -235,7 +235,8 @@ final class StoreAssembler {
         var retirer = new FileRetirer(files, contents, marks, retired, index, disk, config);
         var kept = new KeptFiles(contents, marks, registry::isLive, records, this::recordServedFor);
         var blanker = new BatchBlanker(disk, contents, retired, registry::isLive, config);
-        return new Reclaimer(config, files, registry::isRetained, rewrites, retirer, contents, kept, blanker, gauge, log);
+        return new Reclaimer(
+                config, files, registry::isRetained, rewrites, retirer, contents, kept, blanker, gauge, log);
     }
 
     private @Nullable LogRecord recordServedFor(IndexEntry batch) throws IOException {

@@ -198,11 +198,7 @@ final class DelayedFetch implements Runnable {
     private FetchResponseBuilder response() {
         if (responseBuilder == null) {
             responseBuilder = new FetchResponseBuilder(
-                    session,
-                    new FetchRecordCollector(inFlight, maxBytes),
-                    arrival,
-                    full,
-                    readsCommitted);
+                    session, new FetchRecordCollector(inFlight, maxBytes), arrival, full, readsCommitted);
         }
         return responseBuilder;
     }
