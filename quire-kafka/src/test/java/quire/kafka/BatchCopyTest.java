@@ -74,7 +74,7 @@ class BatchCopyTest {
 
     private static long digestOf(byte[] batch) {
         var digest = new MessagesDigest();
-        BatchValidator.validate(batch, new Inflation(Inflation.MAX_BYTES), digest);
+        BatchValidator.validate(new BatchBytes(batch), new Inflation(Inflation.MAX_BYTES), digest);
         return digest.fingerprint();
     }
 

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quire.kafka.batch.BatchValidator;
 import quire.kafka.batch.Inflation;
 import quire.kafka.net.Codec;
+import quire.model.codec.Lender;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Topic;
@@ -138,7 +139,7 @@ public class ClientProtocolFuzzTest {
             checksum.update(batch.slice(21, batch.limit() - 21));
             batch.putInt(17, (int) checksum.getValue());
             try {
-                BatchValidator.validate(BatchValidator.copyOf(batch), new Inflation(Inflation.MAX_BYTES));
+                BatchValidator.validate(BatchValidator.take(batch, Lender.NONE), new Inflation(Inflation.MAX_BYTES));
             } catch (org.apache.kafka.common.errors.ApiException _) {
                 // Refused, as it should be.
             }

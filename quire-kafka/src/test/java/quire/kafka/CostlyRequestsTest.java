@@ -125,7 +125,7 @@ class CostlyRequestsTest {
         byte[] padded = afterEmptyGzipStreams(500);
         var inflation = new Inflation(Inflation.MAX_BYTES);
 
-        BatchValidator.validate(padded, inflation);
+        BatchValidator.validate(new BatchBytes(padded), inflation);
 
         assertThat(inflation.spentBytes()).isGreaterThan(padded.length);
     }

@@ -247,7 +247,7 @@ class TopicRulesTest {
             values.forEach(value -> producer.send(new ProducerRecord<>(ORDERS.topic(), 0, "key", value)));
         }
 
-        assertThat(appended).isNotEmpty().allMatch(batch -> BatchRewriter.hasCodec(batch, stored));
+        assertThat(appended).isNotEmpty().allMatch(batch -> BatchRewriter.hasCodec(new BatchBytes(batch), stored));
         assertThat(consume(values.size()).stream()
                         .map(ConsumerRecord::value)
                         .toList()

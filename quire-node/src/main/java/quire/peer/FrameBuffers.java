@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import quire.buffers.BufferLoans;
 
 /**
  * Direct buffers for frames. Netty pools only small ones, and the page faults of a fresh large one cost several times what
@@ -21,6 +22,9 @@ final class FrameBuffers {
 
     static final int KEPT_SECONDS = 10;
 
+    private static final long MOST_LENT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 128, 2 << 20, 32 << 20);
+
+    final BufferLoans loans;
     private final EventLoop loop;
 
     /** The smallest first. This holds one reference to each, so one that has no other is free. */
@@ -31,10 +35,12 @@ final class FrameBuffers {
 
     FrameBuffers(EventLoop loop) {
         this.loop = loop;
+        this.loans = BufferLoans.on(loop, MOST_LENT_BYTES);
     }
 
     /** An empty one with at least so much room, to be released as usual. */
     ByteBuf take(int bytes) {
+        loans.collect();
         if (bytes <= STEP_BYTES) {
             return ByteBufAllocator.DEFAULT.directBuffer(bytes);
         }

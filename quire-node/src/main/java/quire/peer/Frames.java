@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 import quire.model.Message;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Lender;
 import quire.model.codec.MalformedException;
+import quire.model.entry.BatchGoneException;
 import quire.model.entry.Entry;
 import quire.protocol.ReplicationMessage;
 
@@ -48,13 +50,18 @@ final class Frames {
         return bytes;
     }
 
+    /** It writes nothing if a batch has been committed and has left the log's cache since the message was made. That is as if it were lost. */
     void write(Consumer<ByteWriter> body, ByteBuf out) {
         out.ensureWritable(HEADER_BYTES);
         var writer = new ByteWriter(out.nioBuffer(out.writerIndex() + HEADER_BYTES, out.writableBytes() - HEADER_BYTES)
                 .slice());
-        body.accept(writer);
+        try {
+            body.accept(writer);
+        } catch (BatchGoneException _) {
+            return;
+        }
         boolean isInPlace = HEADER_BYTES + writer.size() <= out.writableBytes();
-        out.writeInt(writer.size()).writeInt(checksumOf(writer.view()));
+        out.writeInt(writer.size()).writeInt(writer.checksum());
         if (isInPlace) {
             out.writerIndex(out.writerIndex() + writer.size());
         } else {
@@ -77,7 +84,7 @@ final class Frames {
 
     /** The next body, valid until the buffer changes; or null if it hasn't all arrived. */
     @Nullable
-    ByteReader read(ByteBuf in, int maxBytes) {
+    ByteReader read(ByteBuf in, int maxBytes, Lender owner) {
         if (missingBytes(in, maxBytes) > 0) {
             return null;
         }
@@ -87,7 +94,7 @@ final class Frames {
             throw new MalformedException("a frame from it has a bad checksum");
         }
         in.skipBytes(HEADER_BYTES + length);
-        return new ByteReader(body);
+        return new ByteReader(body, owner);
     }
 
     private int checksumOf(ByteBuffer body) {

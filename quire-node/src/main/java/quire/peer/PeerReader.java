@@ -87,12 +87,17 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
         Frames frames = relay == null ? links.frames() : relay.owner().frames;
+        FrameBuffers buffers = relay == null ? links.buffers() : relay.owner().buffers;
         try {
             while (context.channel().isOpen() && in.isReadable()) {
                 int maxBytes = peer == null ? MAX_GREETING_BYTES : MessageCodec.MAX_BYTES;
-                if (!partial.isReadable() && frames.read(in, maxBytes) instanceof ByteReader body) {
+                if (!partial.isReadable()
+                        && frames.read(in, maxBytes, buffers.loans.ownerOf(in)) instanceof ByteReader body) {
                     onFrame(context, body);
-                } else if (frames.read(gather(in, maxBytes), maxBytes) instanceof ByteReader body) {
+                    continue;
+                }
+                gather(in, maxBytes, buffers);
+                if (frames.read(partial, maxBytes, buffers.loans.ownerOf(partial)) instanceof ByteReader body) {
                     onFrame(context, body);
                     dropPartial();
                 }
@@ -104,18 +109,16 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    /** Adds no more to the partial frame than it lacks, and returns it. */
-    private ByteBuf gather(ByteBuf in, int maxBytes) {
+    /** Adds no more to the partial frame than it lacks. */
+    private void gather(ByteBuf in, int maxBytes, FrameBuffers buffers) {
         int missing = Frames.missingBytes(partial, maxBytes);
         if (partial.writableBytes() < missing && partial.capacity() < MOST_RESERVED_BYTES) {
-            FrameBuffers buffers = relay == null ? links.buffers() : relay.owner().buffers;
             ByteBuf larger = buffers.take(Math.min(partial.readableBytes() + missing, MOST_RESERVED_BYTES));
             larger.writeBytes(partial);
             dropPartial();
             partial = larger;
         }
         partial.writeBytes(in, Math.min(missing, in.readableBytes()));
-        return partial;
     }
 
     private void dropPartial() {

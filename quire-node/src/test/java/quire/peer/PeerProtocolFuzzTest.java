@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quire.model.Message;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
+import quire.model.codec.Lender;
 import quire.model.codec.MalformedException;
 import quire.model.metadata.Address;
 import quire.model.metadata.Change;
@@ -77,7 +78,7 @@ public class PeerProtocolFuzzTest {
 
     public static void fuzzerTestOneInput(byte[] input) {
         QuorumFrames.read(input);
-        attempt(() -> new Frames().read(Unpooled.wrappedBuffer(input), 1024));
+        attempt(() -> new Frames().read(Unpooled.wrappedBuffer(input), 1024, Lender.NONE));
         attempt(() -> Greeting.read(new ByteReader(input)));
         attempt(() -> MessageCodec.write(MessageCodec.read(new ByteReader(input)), new ByteWriter()));
         attempt(() -> new ClusterState().apply(ChangeSet.decode(input), ClusterState.Observer.NONE));

@@ -80,8 +80,8 @@ final class FrontEndWorkload implements Workload {
         return cluster.nodes().stream()
                 .filter(node -> cluster.blueprint.extras.frontEnd()
                         && node.process() instanceof NodeProcess process
-                        && process.frontEnd().buffers.held() > 0)
-                .map(node -> "the front end of " + node + " has leaked a buffer")
+                        && process.frontEnd().buffers.held() + process.frames.buffers.held() > 0)
+                .map(node -> node + " has leaked a buffer")
                 .findFirst();
     }
 }

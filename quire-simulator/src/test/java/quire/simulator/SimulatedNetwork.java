@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import quire.model.Message;
-import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.metadata.JournalRequest;
 import quire.protocol.ControlMessage;
@@ -299,7 +298,7 @@ public final class SimulatedNetwork {
         SimulatedNode node = cluster.node(to);
         NodeProcess receiver = node.process();
         if (receiver != null) {
-            receiver.receive(sender.member, MessageCodec.read(new ByteReader(bytes)));
+            receiver.receive(sender.member, receiver.frames.decode(bytes));
         } else if (node.hasPower() && connects(sender.member.node(), to)) {
             world.after(latency / 2, () -> sender.connectionRefused(to));
         }

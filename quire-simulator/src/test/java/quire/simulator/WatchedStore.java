@@ -9,12 +9,18 @@ import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import quire.model.OffsetRange;
+import quire.model.entry.BatchBody;
+import quire.model.entry.BatchBytes;
 import quire.model.entry.Entry;
+import quire.model.entry.Payload;
 import quire.storage.Replica;
 import quire.storage.Store;
 import quire.storage.StoreStats;
 
-/** Lets the invariants see each entry as it is applied, and the replicas without creating any. */
+/**
+ * Lets the invariants see each entry as it is applied, and the replicas without creating any. A batch's body is gone as soon as it is
+ * released, so any use after that fails.
+ */
 final class WatchedStore implements Store {
     private final Store store;
     private final BiConsumer<Integer, Entry> onApplied;
@@ -24,6 +30,16 @@ final class WatchedStore implements Store {
         this.store = store;
         this.onApplied = onApplied;
         store.journals().forEach(journal -> replicas.put((int) journal, store.replica(journal)));
+    }
+
+    private static Entry lasting(Entry entry) {
+        return entry.payload() instanceof Payload.Batch(long id, BatchBytes bytes) && bytes.body() != null
+                ? new Entry(
+                        entry.position(),
+                        entry.epoch(),
+                        entry.timeMillis(),
+                        new Payload.Batch(id, new BatchBytes(bytes.array())))
+                : entry;
     }
 
     @Nullable
@@ -42,9 +58,13 @@ final class WatchedStore implements Store {
             @Override
             public void applied(int journal, Entry entry) {
                 if (journal >= 0) {
-                    onApplied.accept(journal, entry);
+                    onApplied.accept(journal, lasting(entry));
                 }
                 listener.applied(journal, entry);
+                if (entry.payload() instanceof Payload.Batch batch
+                        && batch.bytes().body() instanceof BatchBody body) {
+                    body.moveTo((_, _, _) -> false, Long.MAX_VALUE, _ -> {});
+                }
             }
 
             @Override

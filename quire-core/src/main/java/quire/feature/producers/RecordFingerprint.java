@@ -8,18 +8,11 @@ import quire.model.entry.BatchBytes;
 
 /** Tells a retry whose client has put new times on its messages, one by one, so that the batch's own checksum is no help. */
 public final class RecordFingerprint {
-    private static final int CODEC_AT = 22;
-    private static final int CODEC_BITS = 0x07;
-
     private RecordFingerprint() {}
 
     /** The engine has no time to inflate a batch, and {@link BatchBytes#isCopyOf} sees through a single message's new time. */
     public static boolean areWorthComparing(BatchBytes batch) {
-        return batch.recordCount() > 1 && !isCompressed(batch);
-    }
-
-    private static boolean isCompressed(BatchBytes batch) {
-        return (batch.array()[CODEC_AT] & CODEC_BITS) != 0;
+        return batch.recordCount() > 1 && batch.codecId() == 0;
     }
 
     /** Of a whole batch's keys, values and headers. Empty unless they {@link #areWorthComparing}. */

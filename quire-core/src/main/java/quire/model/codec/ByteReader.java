@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads what {@link ByteWriter} wrote. It trusts no length: bad input only ever causes {@link MalformedException}. */
 public final class ByteReader {
     private final ByteBuffer buffer;
+    private final Lender owner;
 
     /** Of the innermost structure that is being read, or else of the buffer. */
     private int end;
@@ -26,8 +27,18 @@ public final class ByteReader {
 
     /** Reads from the buffer's position, and advances it. */
     public ByteReader(ByteBuffer buffer) {
+        this(buffer, Lender.NONE);
+    }
+
+    public ByteReader(ByteBuffer buffer, Lender owner) {
         this.buffer = buffer;
+        this.owner = owner;
         this.end = buffer.limit();
+    }
+
+    /** It may let a {@link #view} outlast the reading. */
+    public Lender owner() {
+        return owner;
     }
 
     /** Reads the inside of a {@linkplain #struct structure}, without its length. */

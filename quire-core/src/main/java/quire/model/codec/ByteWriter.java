@@ -3,14 +3,22 @@ package quire.model.codec;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 
 /** Builds our own big-endian formats in an array that grows as needed. {@link ByteReader} reads them back. */
 public final class ByteWriter {
+    /** Bytes whose checksum was known before they were written. */
+    private record Summed(int start, int length, int checksum) {}
+
     private ByteBuffer buffer;
+    private List<Summed> summed = List.of();
 
     public ByteWriter() {
         this(128);
@@ -50,7 +58,23 @@ public final class ByteWriter {
         return this;
     }
 
-    /** The same for what remains in a buffer, which stays as it is. */
+    /** With no length. */
+    public ByteWriter raw(byte[] value) {
+        room(value.length).put(value);
+        return this;
+    }
+
+    /** The same for bytes whose CRC32C is known, so that {@link #checksum} needn't read them. */
+    public ByteWriter summed(int length, int checksum, Consumer<ByteBuffer> append) {
+        if (summed.isEmpty()) {
+            summed = new ArrayList<>(2);
+        }
+        summed.add(new Summed(size(), length, checksum));
+        append.accept(room(length));
+        return this;
+    }
+
+    /** Like {@link #bytes}, for what remains in a buffer, which stays as it is. */
     public ByteWriter buffer(ByteBuffer value) {
         int32(value.remaining());
         room(value.remaining()).put(value.duplicate());
@@ -130,6 +154,24 @@ public final class ByteWriter {
 
     public void clear() {
         buffer.clear();
+        summed = List.of();
+    }
+
+    /** The CRC32C of all that was written. */
+    public int checksum() {
+        int checksum = 0;
+        int done = 0;
+        for (Summed part : summed) {
+            checksum = Checksums.join(extend(checksum, done, part.start()), part.checksum(), part.length());
+            done = part.start() + part.length();
+        }
+        return extend(checksum, done, size());
+    }
+
+    private int extend(int checksum, int from, int to) {
+        var crc = new CRC32C();
+        crc.update(buffer.slice(from, to - from));
+        return Checksums.join(checksum, (int) crc.getValue(), to - from);
     }
 
     public byte[] toArray() {

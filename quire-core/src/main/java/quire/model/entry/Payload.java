@@ -318,8 +318,8 @@ public sealed interface Payload
             .add(
                     0,
                     Batch.class,
-                    (m, out) -> out.int64(m.partitionId()).bytes(m.bytes().array()),
-                    in -> new Batch(in.int64(), BatchBytes.read(in)))
+                    (m, out) -> m.bytes().write(out.int64(m.partitionId())),
+                    in -> new Batch(in.int64(), BatchBytes.borrow(in)))
             .add(
                     1,
                     EpochStart.class,

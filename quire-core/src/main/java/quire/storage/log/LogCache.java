@@ -2,6 +2,9 @@ package quire.storage.log;
 
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import quire.model.entry.BatchBody;
+import quire.model.entry.BatchBytes;
 
 /**
  * The log's newest bytes, in a ring of off-heap chunks. It is the write buffer and the read cache at once.
@@ -9,10 +12,16 @@ import java.nio.ByteBuffer;
  * <p>Only flushed bytes are ever overwritten: if the disk falls a whole ring behind, the ring grows, on the heap, and
  * shrinks again later. The engine thread writes. Other threads read without locks, and find out afterwards whether the
  * bytes were overwritten meanwhile.
+ *
+ * <p>It owns the {@linkplain BatchBody bodies} of the large batches that it is given. One that isn't yet released when its chunk is
+ * due to be reused is moved to the heap.
  */
-public final class LogCache {
+public final class LogCache implements BatchBody.Cache {
     private static final int MAX_CHUNK_BYTES = 1 << 20;
 
+    private record Resident(BatchBody body, long address) {}
+
+    private final ArrayDeque<Resident> residents = new ArrayDeque<>();
     private final int chunkShift;
     private final int chunkBytes;
     private final int chunksWanted;
@@ -41,13 +50,25 @@ public final class LogCache {
         return endAddress;
     }
 
-    void append(byte[] bytes, int length, long flushedAddress) {
-        for (int done = 0; done < length; ) {
+    void append(BatchBytes batch, long flushedAddress) {
+        append(batch.head(), flushedAddress);
+        while (!residents.isEmpty() && residents.getFirst().body().isReleased()) {
+            residents.removeFirst();
+        }
+        if (batch.body() instanceof BatchBody body) {
+            long address = endAddress;
+            body.moveTo(this, address, bytes -> append(bytes, flushedAddress));
+            residents.add(new Resident(body, address));
+        }
+    }
+
+    void append(ByteBuffer bytes, long flushedAddress) {
+        for (int done = 0, length = bytes.remaining(); done < length; ) {
             if (endAddress >> chunkShift == endChunk) {
                 addChunk(flushedAddress);
             }
             int count = Math.min(length - done, chunkBytes - indexOf(endAddress));
-            chunkOf(endAddress).put(indexOf(endAddress), bytes, done, count);
+            chunkOf(endAddress).put(indexOf(endAddress), bytes, bytes.position() + done, count);
             done += count;
             endAddress += count;
         }
@@ -57,6 +78,7 @@ public final class LogCache {
         ByteBuffer chunk = null;
         while (chunk == null && endChunk - firstChunk >= chunksWanted && firstChunk < flushedAddress >> chunkShift) {
             ByteBuffer evicted = chunkOf(firstChunk << chunkShift);
+            evictResidentsBefore((firstChunk + 1) << chunkShift);
             oldestAddress = ++firstChunk << chunkShift;
             VarHandle.storeStoreFence();
             chunk = evicted.isDirect() ? evicted : null;
@@ -77,7 +99,13 @@ public final class LogCache {
         chunks = table;
     }
 
-    /** Appends log bytes to the buffer. Returns false, leaving its position alone, if they are no longer here. */
+    private void evictResidentsBefore(long address) {
+        while (!residents.isEmpty() && residents.getFirst().address() < address) {
+            residents.removeFirst().body().leaveIfBefore(address);
+        }
+    }
+
+    @Override
     public boolean copy(long address, int length, ByteBuffer into) {
         if (address < oldestAddress) {
             return false;

@@ -134,12 +134,21 @@ public record LogRecord(long address, ByteBuffer bytes) {
     }
 
     static void finishHeader(ByteBuffer header, byte[] rest, int seal, long unflushedBytes) {
-        header.putInt(LENGTH_AT, header.position() + rest.length)
+        CRC32C crc = startChecksum(header, rest.length, unflushedBytes);
+        crc.update(rest);
+        header.putInt(0, (int) crc.getValue() ^ seal);
+    }
+
+    static void finishHeader(ByteBuffer header, BatchBytes batch, int seal, long unflushedBytes) {
+        header.putInt(0, batch.checksumAfter(startChecksum(header, batch.length(), unflushedBytes), 0) ^ seal);
+    }
+
+    private static CRC32C startChecksum(ByteBuffer header, int restBytes, long unflushedBytes) {
+        header.putInt(LENGTH_AT, header.position() + restBytes)
                 .putInt(UNFLUSHED_AT, (int) Math.min(unflushedBytes, Integer.MAX_VALUE));
         CRC32C crc = new CRC32C();
         crc.update(header.array(), 4, header.position() - 4);
-        crc.update(rest);
-        header.putInt(0, (int) crc.getValue() ^ seal);
+        return crc;
     }
 
     /** The bytes to write over a record, so that its file still reads as sound. */

@@ -123,7 +123,7 @@ public final class LogWriter {
         LogRecord.putBatchFields(
                 header, located, entry.position(), entry.epoch(), (int) (entry.position() - committedEnd));
         segmentEntries.add(located);
-        finish(file, batch.array());
+        finish(file, batch);
     }
 
     /** @param located at {@link #nextAddress} */
@@ -132,7 +132,7 @@ public final class LogWriter {
         LogRecord.startHeader(header, Kind.COPY, located.replica());
         LogRecord.putBatchFields(header, located, 0, located.origin(), 0);
         segmentEntries.add(located);
-        finish(file, batch.array());
+        finish(file, batch);
     }
 
     private DataFile openSegment() {
@@ -150,8 +150,21 @@ public final class LogWriter {
     private long finish(DataFile file, byte[] rest) {
         long address = endAddress();
         LogRecord.finishHeader(header, rest, file.seal(address), address - flushedAddress);
-        cache.append(header.array(), header.position(), flushedAddress);
-        cache.append(rest, rest.length, flushedAddress);
+        cache.append(header.flip(), flushedAddress);
+        cache.append(ByteBuffer.wrap(rest), flushedAddress);
+        noteAppended(file);
+        return address;
+    }
+
+    private void finish(DataFile file, BatchBytes batch) {
+        long address = endAddress();
+        LogRecord.finishHeader(header, batch, file.seal(address), address - flushedAddress);
+        cache.append(header.flip(), flushedAddress);
+        cache.append(batch, flushedAddress);
+        noteAppended(file);
+    }
+
+    private void noteAppended(DataFile file) {
         files.extend(file, endAddress());
         records++;
 
@@ -165,7 +178,6 @@ public final class LogWriter {
                 flush();
             });
         }
-        return address;
     }
 
     private void closeSegment() {

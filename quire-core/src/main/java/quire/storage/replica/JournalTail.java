@@ -177,6 +177,9 @@ public final class JournalTail {
             }
             remove(position);
             onApplied.accept(next.entry);
+            if (next.entry.payload() instanceof Payload.Batch batch) {
+                batch.bytes().release();
+            }
         }
     }
 

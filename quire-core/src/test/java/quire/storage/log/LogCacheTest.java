@@ -24,7 +24,7 @@ class LogCacheTest {
         byte[] chunk = new byte[CHUNK];
         Runnable append = () -> {
             Arrays.fill(chunk, markAt(cache.endAddress()));
-            cache.append(chunk, CHUNK, cache.endAddress());
+            cache.append(ByteBuffer.wrap(chunk), cache.endAddress());
         };
         while (cache.oldestAddress() == 0) {
             append.run();

@@ -23,18 +23,18 @@ public final class BatchRewriter {
     private BatchRewriter() {}
 
     /** -1 if its records have their producer's times. */
-    public static long appendTimeOf(byte[] batch) {
-        return (batch[RecordScanner.CODEC_AT] & BatchValidator.LOG_APPEND_TIME) == 0
+    public static long appendTimeOf(BatchBytes batch) {
+        return (batch.head().get(RecordScanner.CODEC_AT) & BatchValidator.LOG_APPEND_TIME) == 0
                 ? RecordBatch.NO_TIMESTAMP
-                : new BatchBytes(batch).maxTimestamp();
+                : batch.maxTimestamp();
     }
 
     public static CompressionType codecOf(BatchBytes batch) {
-        return CompressionType.forId(RecordScanner.codecId(batch.array()));
+        return CompressionType.forId(batch.codecId());
     }
 
-    public static boolean hasCodec(byte[] batch, CompressionType codec) {
-        return RecordScanner.codecId(batch) == codec.id;
+    public static boolean hasCodec(BatchBytes batch, CompressionType codec) {
+        return batch.codecId() == codec.id;
     }
 
     /** @throws RecordTooLargeException as soon as the result is larger than {@code maxBytes} */
@@ -43,7 +43,7 @@ public final class BatchRewriter {
         inflation.begin(records.remaining());
         var out = new ByteBufferOutputStream(batch.length);
         out.write(batch, 0, BatchBytes.HEADER_BYTES);
-        try (InputStream plain = Decompressors.of(CompressionType.forId(RecordScanner.codecId(batch)))
+        try (InputStream plain = Decompressors.of(CompressionType.forId(new BatchBytes(batch).codecId()))
                         .wrapForInput(records, RecordBatch.MAGIC_VALUE_V2, BufferSupplier.NO_CACHING);
                 OutputStream packed = Decompressors.of(codec).wrapForOutput(out, RecordBatch.MAGIC_VALUE_V2)) {
             byte[] step = new byte[STEP_BYTES];
@@ -61,7 +61,7 @@ public final class BatchRewriter {
         byte[] result = Arrays.copyOf(out.buffer().array(), out.position());
         result[RecordScanner.CODEC_AT] = (byte) (result[RecordScanner.CODEC_AT] & ~RecordScanner.CODEC_MASK | codec.id);
         ByteBuffer.wrap(result).putInt(BatchValidator.LENGTH_AT, result.length - BatchValidator.LENGTH_ENDS_AT);
-        BatchValidator.renewChecksum(result);
+        new BatchBytes(result).renewChecksum();
         return result;
     }
 
@@ -69,12 +69,12 @@ public final class BatchRewriter {
      * Consumers then give every record the batch's largest timestamp. The base moves with it, as it does when a client stamps a
      * retry afresh.
      */
-    public static void stampAppendTime(byte[] batch, long nowMillis) {
-        batch[RecordScanner.CODEC_AT] |= (byte) BatchValidator.LOG_APPEND_TIME;
-        ByteBuffer.wrap(batch)
+    public static void stampAppendTime(BatchBytes batch, long nowMillis) {
+        ByteBuffer header = batch.head();
+        header.put(RecordScanner.CODEC_AT, (byte) (header.get(RecordScanner.CODEC_AT) | BatchValidator.LOG_APPEND_TIME))
                 .putLong(BASE_TIMESTAMP_AT, nowMillis)
                 .putLong(BatchValidator.MAX_TIMESTAMP_AT, nowMillis);
-        BatchValidator.renewChecksum(batch);
+        batch.renewChecksum();
     }
 
     /** A copy that belongs to no producer or transaction. */
@@ -86,7 +86,7 @@ public final class BatchRewriter {
                 .putLong(RecordBatch.NO_PRODUCER_ID)
                 .putShort(RecordBatch.NO_PRODUCER_EPOCH)
                 .putInt(RecordBatch.NO_SEQUENCE);
-        BatchValidator.renewChecksum(copy);
+        new BatchBytes(copy).renewChecksum();
         return new BatchBytes(copy);
     }
 }

@@ -1,7 +1,6 @@
 package quire.kafka.batch;
 
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CorruptRecordException;
@@ -10,6 +9,7 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
+import quire.model.codec.Lender;
 import quire.model.entry.BatchBytes;
 
 /**
@@ -20,7 +20,6 @@ public final class BatchValidator {
     static final int LENGTH_AT = 8;
     static final int LENGTH_ENDS_AT = 12;
     private static final int MAGIC_AT = 16;
-    private static final int CHECKSUM_AT = 17;
     private static final int ATTRIBUTES_AT = 21;
     static final int MAX_TIMESTAMP_AT = 35;
     private static final int RECORD_COUNT_AT = 57;
@@ -37,15 +36,13 @@ public final class BatchValidator {
 
     private BatchValidator() {}
 
-    /** Copies a partition's records out of a request, unless they are too large. */
-    public static byte[] copyOf(ByteBuffer records) {
+    /** Takes a partition's records out of a request, unless they are too large. */
+    public static BatchBytes take(ByteBuffer records, Lender owner) {
         if (records.remaining() > BatchBytes.MAX_BYTES) {
             throw new RecordTooLargeException("The batch has %d bytes, and the limit is %d."
                     .formatted(records.remaining(), BatchBytes.MAX_BYTES));
         }
-        byte[] batch = new byte[records.remaining()];
-        records.get(records.position(), batch);
-        return batch;
+        return BatchBytes.from(records, owner);
     }
 
     /**
@@ -53,55 +50,48 @@ public final class BatchValidator {
      *
      * @throws ApiException that tells the client what is wrong
      */
-    public static Contents validate(byte[] batch, Inflation inflation) {
+    public static Contents validate(BatchBytes batch, Inflation inflation) {
         return validate(batch, inflation, null);
     }
 
     /** @param digest is given the batch's messages, in the same pass */
-    public static Contents validate(byte[] batch, Inflation inflation, @Nullable MessagesDigest digest) {
-        ByteBuffer header = ByteBuffer.wrap(batch);
-        checkFraming(header);
-        if (header.getInt(CHECKSUM_AT) != checksum(batch)) {
+    public static Contents validate(BatchBytes batch, Inflation inflation, @Nullable MessagesDigest digest) {
+        ByteBuffer header = batch.head();
+        checkFraming(header, batch.length());
+        if (!batch.matchesItsChecksum()) {
             throw new CorruptRecordException("The batch's checksum doesn't match its bytes.");
         }
         checkAttributes(header.getShort(ATTRIBUTES_AT));
-        if ((new BatchBytes(batch).producerId() != RecordBatch.NO_PRODUCER_ID
-                        || new BatchBytes(batch).isTransactional())
-                && (new BatchBytes(batch).producerId() < 0
-                        || new BatchBytes(batch).producerEpoch() < 0
-                        || new BatchBytes(batch).baseSequence() < 0)) {
+        if ((batch.producerId() != RecordBatch.NO_PRODUCER_ID || batch.isTransactional())
+                && (batch.producerId() < 0 || batch.producerEpoch() < 0 || batch.baseSequence() < 0)) {
             throw new InvalidRecordException("A producer's id, epoch and sequence number can't be negative.");
         }
         int count = header.getInt(RECORD_COUNT_AT);
-        if (count < 1 || count != new BatchBytes(batch).recordCount()) {
+        if (count < 1 || count != batch.recordCount()) {
             throw new InvalidRecordException("The batch's record count doesn't match its last offset.");
         }
-        Contents contents = checkRecords(batch, count, inflation, digest);
+        Contents contents = batch.readRecords(records -> checkRecords(batch, records, inflation, digest));
         long maxTimestamp = Math.max(RecordBatch.NO_TIMESTAMP, contents.latest());
-        if (maxTimestamp != new BatchBytes(batch).maxTimestamp()) {
+        if (maxTimestamp != batch.maxTimestamp()) {
             header.putLong(MAX_TIMESTAMP_AT, maxTimestamp);
-            renewChecksum(batch);
+            batch.renewChecksum();
         }
         return contents;
     }
 
-    static void renewChecksum(byte[] batch) {
-        ByteBuffer.wrap(batch).putInt(CHECKSUM_AT, checksum(batch));
+    public static boolean isZstd(BatchBytes batch) {
+        return batch.length() >= BatchBytes.HEADER_BYTES && batch.codecId() == CompressionType.ZSTD.id;
     }
 
-    public static boolean isZstd(byte[] batch) {
-        return batch.length >= BatchBytes.HEADER_BYTES && RecordScanner.codecId(batch) == CompressionType.ZSTD.id;
-    }
-
-    private static void checkFraming(ByteBuffer batch) {
-        if (batch.limit() == 0 || (batch.limit() > MAGIC_AT && batch.get(MAGIC_AT) != RecordBatch.MAGIC_VALUE_V2)) {
+    private static void checkFraming(ByteBuffer header, int length) {
+        if (length == 0 || (length > MAGIC_AT && header.get(MAGIC_AT) != RecordBatch.MAGIC_VALUE_V2)) {
             throw new InvalidRecordException("Each partition needs one batch in message format 2.");
         }
-        long declared = batch.limit() < BatchBytes.HEADER_BYTES ? 0 : (long) batch.getInt(LENGTH_AT) + LENGTH_ENDS_AT;
-        if (declared < BatchBytes.HEADER_BYTES || declared > batch.limit()) {
+        long declared = length < BatchBytes.HEADER_BYTES ? 0 : (long) header.getInt(LENGTH_AT) + LENGTH_ENDS_AT;
+        if (declared < BatchBytes.HEADER_BYTES || declared > length) {
             throw new CorruptRecordException("The batch is cut short.");
         }
-        if (declared < batch.limit()) {
+        if (declared < length) {
             throw new InvalidRecordException("A request may hold only one batch for each partition.");
         }
     }
@@ -119,8 +109,9 @@ public final class BatchValidator {
     }
 
     private static Contents checkRecords(
-            byte[] batch, int count, Inflation inflation, @Nullable MessagesDigest digest) {
-        try (RecordScanner records = new RecordScanner(batch, inflation)) {
+            BatchBytes batch, ByteBuffer bytes, Inflation inflation, @Nullable MessagesDigest digest) {
+        int count = batch.recordCount();
+        try (RecordScanner records = new RecordScanner(batch, bytes, inflation)) {
             records.digestInto(digest);
             long earliest = Long.MAX_VALUE;
             long latest = Long.MIN_VALUE;
@@ -159,11 +150,5 @@ public final class BatchValidator {
             // Some decompressors call themselves for each empty stream that they meet.
             throw new InvalidRecordException("The batch can't be decompressed.", e);
         }
-    }
-
-    private static int checksum(byte[] batch) {
-        CRC32C crc = new CRC32C();
-        crc.update(batch, ATTRIBUTES_AT, batch.length - ATTRIBUTES_AT);
-        return (int) crc.getValue();
     }
 }

@@ -136,8 +136,9 @@ final class BatchWriter implements AutoCloseable {
                 .putShort(hasProducer ? 0 : RecordBatch.NO_PRODUCER_EPOCH)
                 .putInt(hasProducer ? 0 : RecordBatch.NO_SEQUENCE)
                 .putInt(count);
-        BatchValidator.renewChecksum(array);
-        return new BatchBytes(array);
+        var batch = new BatchBytes(array);
+        batch.renewChecksum();
+        return batch;
     }
 
     @Override

@@ -25,8 +25,8 @@ final class CleanedBatchBuilder implements BatchFormat.Builder {
     @Override
     public boolean accepts(BatchFormat.Records source) {
         BatchBytes other = ((StoredRecords) source).batch();
-        return RecordScanner.codecId(other.array()) == RecordScanner.codecId(model.array())
-                && BatchRewriter.appendTimeOf(other.array()) == BatchRewriter.appendTimeOf(model.array())
+        return other.codecId() == model.codecId()
+                && BatchRewriter.appendTimeOf(other) == BatchRewriter.appendTimeOf(model)
                 && other.leaderEpoch() == model.leaderEpoch();
     }
 

@@ -1,5 +1,6 @@
 package quire.kafka.batch;
 
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** Sums up a batch's keys, values and headers while it is validated, whatever their timestamps and compression. */
@@ -13,8 +14,8 @@ public final class MessagesDigest {
         lengths = 31 * lengths + (int) length + 2;
     }
 
-    void add(byte[] window, int from, int count) {
-        bytes.update(window, from, count);
+    void add(ByteBuffer field) {
+        bytes.update(field);
     }
 
     /** Never 0. */

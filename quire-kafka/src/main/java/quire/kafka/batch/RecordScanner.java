@@ -24,7 +24,6 @@ import quire.model.entry.BatchBytes;
 public final class RecordScanner implements AutoCloseable {
     static final int CODEC_AT = 22;
     static final int CODEC_MASK = 0x07;
-    private static final int BASE_TIMESTAMP_AT = 27;
     private static final ThreadLocal<byte[]> WINDOWS = ThreadLocal.withInitial(() -> new byte[16 << 10]);
     static final ThreadLocal<BufferSupplier> BUFFERS = ThreadLocal.withInitial(BufferSupplier::create);
 
@@ -32,7 +31,8 @@ public final class RecordScanner implements AutoCloseable {
     private final boolean hasAppendTime;
     private final Inflation inflation;
     private final @Nullable InputStream inflater;
-    private final byte[] window;
+    private final ByteBuffer window;
+    private final int start;
     private @Nullable MessagesDigest digest;
     private @Nullable MessageDigest keyDigest;
     private int position;
@@ -46,24 +46,30 @@ public final class RecordScanner implements AutoCloseable {
 
     /** A thread may have one scanner open at a time. */
     public RecordScanner(byte[] batch, Inflation inflation) {
+        this(new BatchBytes(batch), ByteBuffer.wrap(batch).position(BatchBytes.HEADER_BYTES), inflation);
+    }
+
+    /** @param records all that follows the batch's header */
+    RecordScanner(BatchBytes batch, ByteBuffer records, Inflation inflation) {
         this.inflation = inflation;
-        baseTimestamp = ByteBuffer.wrap(batch).getLong(BASE_TIMESTAMP_AT);
-        hasAppendTime = (batch[CODEC_AT] & BatchValidator.LOG_APPEND_TIME) != 0;
-        if (codecId(batch) == 0) {
+        baseTimestamp = batch.baseTimestamp();
+        hasAppendTime = (batch.head().get(CODEC_AT) & BatchValidator.LOG_APPEND_TIME) != 0;
+        if (batch.codecId() == 0) {
             inflater = null;
-            window = batch;
-            position = BatchBytes.HEADER_BYTES;
-            limit = batch.length;
+            window = records;
+            start = records.position();
+            position = start;
+            limit = records.limit();
             return;
         }
-        inflation.begin(batch.length - BatchBytes.HEADER_BYTES);
-        CompressionType codec = CompressionType.forId(codecId(batch));
-        ByteBuffer compressed = ByteBuffer.wrap(batch).position(BatchBytes.HEADER_BYTES);
+        inflation.begin(records.remaining());
+        CompressionType codec = CompressionType.forId(batch.codecId());
         if (codec == CompressionType.SNAPPY) {
-            SnappyLengths.check(compressed);
+            SnappyLengths.check(records);
         }
-        inflater = Decompressors.of(codec).wrapForInput(compressed, RecordBatch.MAGIC_VALUE_V2, BUFFERS.get());
-        window = WINDOWS.get();
+        inflater = Decompressors.of(codec).wrapForInput(records, RecordBatch.MAGIC_VALUE_V2, BUFFERS.get());
+        window = ByteBuffer.wrap(WINDOWS.get());
+        start = 0;
     }
 
     void digestInto(@Nullable MessagesDigest messages) {
@@ -116,7 +122,7 @@ public final class RecordScanner implements AutoCloseable {
 
     /** Where the record's key, value and headers begin among the batch's uncompressed records. */
     long contentStart() {
-        return contentStart - (inflater == null ? BatchBytes.HEADER_BYTES : 0);
+        return contentStart - start;
     }
 
     int contentBytes() {
@@ -127,7 +133,7 @@ public final class RecordScanner implements AutoCloseable {
         long zigzag = 0;
         for (int shift = 0; shift < bits; shift += 7) {
             needMore();
-            byte next = window[position++];
+            byte next = window.get(position++);
             zigzag |= (next & 0x7FL) << shift;
             if (next >= 0) {
                 return (zigzag >>> 1) ^ -(zigzag & 1);
@@ -159,10 +165,10 @@ public final class RecordScanner implements AutoCloseable {
             needMore();
             int step = (int) Math.min(left, limit - position);
             if (digest != null) {
-                digest.add(window, position, step);
+                digest.add(window.slice(position, step));
             }
             if (into != null) {
-                into.update(window, position, step);
+                into.update(window.slice(position, step));
             }
             position += step;
             left -= step;
@@ -182,7 +188,7 @@ public final class RecordScanner implements AutoCloseable {
         try {
             bytesBeforeWindow += limit;
             position = 0;
-            limit = Math.max(0, inflater.read(window, 0, window.length));
+            limit = Math.max(0, inflater.read(window.array(), 0, window.capacity()));
             inflation.inflated(limit);
             return limit > 0;
         } catch (IOException e) {
@@ -199,9 +205,5 @@ public final class RecordScanner implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    static int codecId(byte[] batch) {
-        return batch[CODEC_AT] & CODEC_MASK;
     }
 }

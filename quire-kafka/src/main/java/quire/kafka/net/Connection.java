@@ -76,7 +76,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final DuplexChannel channel;
     final long openedNanos;
 
-    private final RequestBuffer buffer;
+    final RequestBuffer buffer;
     private final RequestReader reader;
     private final ResponseQueue responses;
     private final StallWatch stalls;

@@ -24,6 +24,7 @@ import quire.kafka.screen.ExcessiveRequestException;
 import quire.kafka.screen.Screen;
 import quire.model.RequestCancellation;
 import quire.model.UnexpectedFailure;
+import quire.model.codec.Lender;
 
 /** One request's place in its connection's order of replies. For the loop's thread only, unless stated. */
 public final class InFlightRequest {
@@ -89,6 +90,11 @@ public final class InFlightRequest {
         return cost.items() <= (header.apiKey() == ApiKeys.FETCH ? FEW_FETCH_ITEMS : Screen.FEW_ITEMS)
                 ? Codec.parseScreened(empty, body, version())
                 : Codec.parse(empty, body, version(), partitionsToAllowFor());
+    }
+
+    /** Only while its endpoint is being given its body. */
+    public Lender bufferOwner() {
+        return connection.buffer.owner(loop().loans);
     }
 
     /** Crowded keys take long to parse, so a tenant gets no allowance for them on the loop. */

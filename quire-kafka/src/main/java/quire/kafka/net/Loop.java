@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import quire.broker.Broker;
+import quire.buffers.BufferLoans;
 import quire.kafka.FrontEndClock;
 import quire.kafka.KafkaConfig;
 import quire.kafka.net.share.Counter;
@@ -50,6 +51,7 @@ public final class Loop implements ReadBarrier.Scheduler {
     final Counters counters = new Counters();
     final ReplySamples replySamples;
     final Shares shares;
+    final BufferLoans loans;
     final KafkaConfig config;
     final DisconnectThrottle disconnects;
 
@@ -86,6 +88,8 @@ public final class Loop implements ReadBarrier.Scheduler {
                 this::executeBulk,
                 threads.side(),
                 clock);
+        loans = BufferLoans.on(
+                eventLoop, config.limits().memoryBytes() / config.loops().count() / 4);
         timers = new LongPollTimers(eventLoop, this::executeBulk, clock);
         eventLoop.scheduleWithFixedDelay(() -> execute(this::enforceDeadlines), 1, 1, TimeUnit.SECONDS);
     }

@@ -6,6 +6,8 @@ import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.Set;
 import org.apache.kafka.common.protocol.ApiKeys;
+import quire.buffers.BufferLoans;
+import quire.model.codec.Lender;
 
 /**
  * What a connection has sent and we have not yet started. Usually nothing: whole requests are served straight from the
@@ -36,6 +38,10 @@ final class RequestBuffer {
 
     void add(ByteBuf more) {
         if (bytes.isReadable()) {
+            if (bytes.refCnt() > 1) {
+                // Part of it is lent, and growing would free that.
+                moveTo(size() + more.readableBytes());
+            }
             bytes.writeBytes(more);
             more.release();
         } else {
@@ -104,6 +110,11 @@ final class RequestBuffer {
         return bytes.nioBuffer(bytes.readerIndex() + LENGTH_BYTES, frameBytes() - missingBytes());
     }
 
+    /** Of the latest {@link #frame}, and valid for as long. */
+    Lender owner(BufferLoans loans) {
+        return loans.ownerOf(bytes);
+    }
+
     void skipFrame() {
         bytes.skipBytes(LENGTH_BYTES + frameBytes());
     }
@@ -113,11 +124,15 @@ final class RequestBuffer {
         if (!bytes.isReadable()) {
             clear();
         } else if (oversized || bytes.readerIndex() > size() || bytes.writableBytes() < roomBytes) {
-            ByteBuf fitted = allocator.directBuffer(size() + roomBytes).writeBytes(bytes);
-            bytes.release();
-            bytes = fitted;
-            oversized = false;
+            moveTo(size() + roomBytes);
         }
+    }
+
+    private void moveTo(int capacity) {
+        ByteBuf fitted = allocator.directBuffer(capacity).writeBytes(bytes);
+        bytes.release();
+        bytes = fitted;
+        oversized = false;
     }
 
     void clear() {

@@ -42,7 +42,7 @@ class KafkaBatchFormatTest {
                     codec, Stream.generate(() -> recordFrom(random)).limit(30).toArray(SimpleRecord[]::new));
             source.stamp(Integer.MAX_VALUE - 40, 7);
             if (seed % 2 == 0) {
-                BatchRewriter.stampAppendTime(source.array(), 12_345);
+                BatchRewriter.stampAppendTime(source, 12_345);
             }
             Set<Long> kept = random.longs(10, source.baseOffset(), source.baseOffset() + 30)
                     .boxed()
@@ -89,8 +89,8 @@ class KafkaBatchFormatTest {
     void recordsOfDifferentAppendTimesShareNoBatch() {
         BatchBytes earlier = batchOf(CompressionType.NONE, new SimpleRecord(new byte[1]));
         BatchBytes later = new BatchBytes(earlier.array().clone());
-        BatchRewriter.stampAppendTime(earlier.array(), 1);
-        BatchRewriter.stampAppendTime(later.array(), 2);
+        BatchRewriter.stampAppendTime(earlier, 1);
+        BatchRewriter.stampAppendTime(later, 2);
         try (BatchFormat.Records one = format.open(earlier);
                 BatchFormat.Records other = format.open(later);
                 BatchFormat.Builder builder = one.beginBatch(0)) {

@@ -73,6 +73,7 @@ final class BatchChecks {
         long inflatedBytes = 0;
         for (long spentBytes = 0; checked < writes.size() && spentBytes < Inflation.MAX_BYTES / 2; checked++) {
             var inflation = new Inflation(Inflation.MAX_BYTES);
+            writes.get(checked).stopBorrowingIfCompressed();
             try {
                 writes.get(checked).validate(inflation);
             } catch (ApiException e) {

@@ -121,8 +121,8 @@ final class BatchDispatcher {
                     batch.length(), () -> write.refuseMessages(batch.array(), objection, rules, nowMillis, most));
         } else if (objection != null) {
             write.refuse(objection);
-        } else if (rules.codec() instanceof CompressionType codec && !BatchRewriter.hasCodec(batch.array(), codec)) {
-            return new Need.ReadAgain(batch.length(), () -> write.recompress(batch.array(), codec, rules));
+        } else if (rules.codec() instanceof CompressionType codec && !BatchRewriter.hasCodec(batch, codec)) {
+            return new Need.ReadAgain(batch.length(), () -> write.recompress(batch, codec, rules));
         } else if (InternalTopics.contains(topic.name())) {
             write.refuse(Errors.INVALID_TOPIC_EXCEPTION, "Clients may not write to an internal topic.");
         } else if (!locator.caller().isUnrestricted() && isProducerIdInvented(batch)) {
@@ -153,7 +153,7 @@ final class BatchDispatcher {
     private void append(PartitionWrite write, BatchBytes batch, Topic topic, BatchRules rules) {
         // Only now, since the checks go by the client's own timestamps.
         if (rules.hasAppendTime()) {
-            write.stampAppendTime(batch.array());
+            write.stampAppendTime(batch);
         }
         inFlight.noteServed();
         inFlight.allowance().chargeWrite(topic, batch.length());

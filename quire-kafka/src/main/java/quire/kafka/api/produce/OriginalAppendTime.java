@@ -32,7 +32,7 @@ final class OriginalAppendTime {
                     && !batches.isEmpty()
                     && batches.getFirst().bytes().baseOffset() == offset) {
                 write.answer.setLogAppendTimeMs(
-                        BatchRewriter.appendTimeOf(batches.getFirst().bytes().array()));
+                        BatchRewriter.appendTimeOf(batches.getFirst().bytes()));
             }
             then.run();
         });

@@ -26,6 +26,8 @@ import quire.kafka.cluster.PartitionRef;
 import quire.kafka.compat.ClientProfile;
 import quire.model.Outcome;
 import quire.model.RetryStyle;
+import quire.model.codec.Lender;
+import quire.model.entry.BatchBody;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topic;
@@ -61,7 +63,7 @@ final class PartitionWrite implements Consumer<AppendResult> {
     private long sentFingerprint = RetryStyle.NO_FINGERPRINT;
 
     /** The batch, if it has been given the time of its append. */
-    private byte @Nullable [] stamped;
+    private @Nullable BatchBytes stamped;
 
     PartitionWrite(ProduceCall call, PartitionRef partition, boolean wantsAnswer) {
         this.wantsAnswer = wantsAnswer;
@@ -70,11 +72,11 @@ final class PartitionWrite implements Consumer<AppendResult> {
         answer = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1);
     }
 
-    void copyBatch(@Nullable BaseRecords records, short version) {
+    void takeBatch(@Nullable BaseRecords records, Lender owner, short version) {
         try {
-            batch = new BatchBytes(BatchValidator.copyOf(
-                    records instanceof MemoryRecords memory ? memory.buffer() : ByteBuffer.allocate(0)));
-            if (version < FIRST_VERSION_WITH_ZSTD && BatchValidator.isZstd(batch.array())) {
+            batch = BatchValidator.take(
+                    records instanceof MemoryRecords memory ? memory.buffer() : ByteBuffer.allocate(0), owner);
+            if (version < FIRST_VERSION_WITH_ZSTD && BatchValidator.isZstd(batch)) {
                 refuse(Errors.UNSUPPORTED_COMPRESSION_TYPE, null);
             }
         } catch (ApiException e) {
@@ -82,18 +84,25 @@ final class PartitionWrite implements Consumer<AppendResult> {
         }
     }
 
+    /** Before a check that may take long, for which the loop must not have to wait if it wants its buffer back. */
+    void stopBorrowingIfCompressed() {
+        if (batch != null && batch.body() instanceof BatchBody body && batch.codecId() != 0) {
+            body.giveBack();
+        }
+    }
+
     void validate(Inflation inflation) {
         if (batch != null) {
-            contents = BatchValidator.validate(batch.array(), inflation, newDigest(batch));
+            contents = BatchValidator.validate(batch, inflation, newDigest(batch));
         }
     }
 
     /** Returns how many bytes its records have. */
-    long recompress(byte[] sent, CompressionType codec, BatchRules rules) {
+    long recompress(BatchBytes sent, CompressionType codec, BatchRules rules) {
         noteRewrite(sent);
         var inflation = new Inflation(Inflation.MAX_BYTES);
         try {
-            batch = new BatchBytes(BatchRewriter.recompress(sent, codec, rules.maxBytes(), inflation));
+            batch = new BatchBytes(BatchRewriter.recompress(sent.array(), codec, rules.maxBytes(), inflation));
         } catch (ApiException e) {
             refuse(e);
         }
@@ -108,16 +117,16 @@ final class PartitionWrite implements Consumer<AppendResult> {
         return inflation.inflatedBytes();
     }
 
-    void stampAppendTime(byte[] ready) {
+    void stampAppendTime(BatchBytes ready) {
         noteRewrite(ready);
         BatchRewriter.stampAppendTime(ready, call.clock().wallMillis());
-        new BatchBytes(ready).stamp(-1, -1);
+        ready.stamp(-1, -1);
         stamped = ready;
     }
 
-    private void noteRewrite(byte[] before) {
+    private void noteRewrite(BatchBytes before) {
         if (sentFingerprint == RetryStyle.NO_FINGERPRINT) {
-            sentFingerprint = new BatchBytes(before).fingerprint();
+            sentFingerprint = before.fingerprint();
         }
     }
 
@@ -133,7 +142,7 @@ final class PartitionWrite implements Consumer<AppendResult> {
 
     /** Null if its header is enough. */
     private @Nullable MessagesDigest newDigest(BatchBytes sent) {
-        digest = client.mayRestamp() && sent.array().length >= BatchBytes.HEADER_BYTES && sent.producerId() >= 0
+        digest = client.mayRestamp() && sent.length() >= BatchBytes.HEADER_BYTES && sent.producerId() >= 0
                 ? new MessagesDigest()
                 : null;
         return digest;
@@ -226,7 +235,7 @@ final class PartitionWrite implements Consumer<AppendResult> {
         }
         if (stamped != null && topic != null && result.outcome() == Outcome.OK) {
             // The engine gives a repeat no offset of its own.
-            if (new BatchBytes(stamped).baseOffset() == result.baseOffset()) {
+            if (stamped.baseOffset() == result.baseOffset()) {
                 answer.setLogAppendTimeMs(BatchRewriter.appendTimeOf(stamped));
             } else {
                 call.lookUpAppendTime(this, topic, result.baseOffset());

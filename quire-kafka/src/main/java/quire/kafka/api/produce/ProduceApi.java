@@ -19,6 +19,7 @@ import quire.kafka.spec.Cost;
 import quire.kafka.spec.NameFields;
 import quire.kafka.spec.OnDisconnect;
 import quire.model.WatchedFuture;
+import quire.model.codec.Lender;
 
 /** One connection's Produce requests. */
 public final class ProduceApi implements Endpoint {
@@ -66,7 +67,7 @@ public final class ProduceApi implements Endpoint {
             closed();
         }
         try {
-            prepare(request, body).start();
+            prepare(request, body, request.bufferOwner()).start();
         } catch (ExcessiveRequestException _) {
             prepareBesideLoop(
                     request, ByteBuffer.allocate(body.remaining()).put(body).flip());
@@ -83,8 +84,8 @@ public final class ProduceApi implements Endpoint {
         session.close();
     }
 
-    private ProduceCall prepare(InFlightRequest request, ByteBuffer body) {
-        var call = new ProduceCall(request, request.parse(new ProduceRequestData(), body), locator, session);
+    private ProduceCall prepare(InFlightRequest request, ByteBuffer body, Lender owner) {
+        var call = new ProduceCall(request, request.parse(new ProduceRequestData(), body), owner, locator, session);
         renaming.noteWrite(request, call.client());
         return call;
     }
@@ -92,7 +93,7 @@ public final class ProduceApi implements Endpoint {
     /** An honest producer's topics can have names that are too slow to parse on the loop, so they get a second chance. */
     private void prepareBesideLoop(InFlightRequest request, ByteBuffer body) {
         request.holdOthersBack();
-        WatchedFuture.supplyAsync(() -> prepare(request, body), request::inspect)
+        WatchedFuture.supplyAsync(() -> prepare(request, body, Lender.NONE), request::inspect)
                 .whenCompleteAsync(
                         (call, failure) -> {
                             request.letOthersStart();

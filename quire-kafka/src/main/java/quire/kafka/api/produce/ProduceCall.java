@@ -19,6 +19,7 @@ import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.compat.ClientProfile;
 import quire.kafka.net.InFlightRequest;
+import quire.model.codec.Lender;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Topic;
 
@@ -62,9 +63,13 @@ final class ProduceCall {
     private Stage stage = Stage.CONFIRM_CLIENT;
     private boolean holdingOthers;
 
-    /** Copies the batches out of the request, whose buffer is about to be reused. */
+    /** @param owner of the request's buffer. A batch that it won't lend is copied. */
     ProduceCall(
-            InFlightRequest inFlight, ProduceRequestData request, PartitionLocator locator, ProducerSession session) {
+            InFlightRequest inFlight,
+            ProduceRequestData request,
+            Lender owner,
+            PartitionLocator locator,
+            ProducerSession session) {
         this.inFlight = inFlight;
         this.locator = locator;
         this.session = session;
@@ -87,7 +92,7 @@ final class ProduceCall {
                 if (request.acks() < -1 || request.acks() > 1) {
                     write.refuse(Errors.INVALID_REQUIRED_ACKS, null);
                 } else {
-                    write.copyBatch(data.records(), inFlight.version());
+                    write.takeBatch(data.records(), owner, inFlight.version());
                 }
                 if (write.batch instanceof BatchBytes batch) {
                     write.client = ClientProfile.ofProducer(inFlight, request.timeoutMs(), batch);

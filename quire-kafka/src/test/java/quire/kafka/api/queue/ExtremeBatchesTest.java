@@ -214,7 +214,7 @@ class ExtremeBatchesTest {
     }
 
     private static int headersOfOnlyMessage(BatchBytes batch) throws IOException {
-        BatchValidator.validate(batch.array(), new Inflation(Inflation.MAX_BYTES));
+        BatchValidator.validate(batch, new Inflation(Inflation.MAX_BYTES));
         assertThat(batch.recordCount()).isOne();
         try (var messages = new StoredRecords(batch)) {
             messages.next();

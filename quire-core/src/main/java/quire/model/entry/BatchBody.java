@@ -1,0 +1,125 @@
+package quire.model.entry;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import quire.model.codec.Lender;
+
+/**
+ * What follows a large batch's header. It never changes, and lies in memory that has one owner at a time:
+ *
+ * <pre>
+ * the buffer that it arrived in  --append-->  the log's cache  --commit, and then the cache's turn-->  gone
+ *               |                                  |
+ *               +-----------> the heap <-----------+    if the owner needs its memory back sooner
+ * </pre>
+ *
+ * An owner has the body move before it reuses the memory. So whoever holds a batch may keep it or drop it, on any thread, and the
+ * worst that a wait costs is a copy. The checksum is taken once, on arrival, and those of frames and log records are derived from it.
+ * Whatever spoils the bytes on their way therefore shows as damage.
+ */
+public final class BatchBody implements Lender.Borrower {
+    /** Any thread may read it. */
+    public interface Cache {
+        /** Appends to the buffer. Returns false, leaving its position alone, if the bytes are no longer here. */
+        boolean copy(long address, int length, ByteBuffer into);
+    }
+
+    private sealed interface Place {}
+
+    /** It is read only under the body's lock. */
+    private record Lent(ByteBuffer bytes) implements Place {}
+
+    private record OnHeap(ByteBuffer bytes) implements Place {}
+
+    private record Cached(Cache cache, long address) implements Place {}
+
+    private final int length;
+    private final int checksum;
+    private volatile Place place;
+
+    /** For the engine's thread. */
+    private boolean isReleased;
+
+    BatchBody(ByteBuffer lent) {
+        var crc = new CRC32C();
+        crc.update(lent.duplicate());
+        length = lent.remaining();
+        checksum = (int) crc.getValue();
+        place = new Lent(lent);
+    }
+
+    public int length() {
+        return length;
+    }
+
+    int checksum() {
+        return checksum;
+    }
+
+    @Override
+    public boolean isBorrowing() {
+        return place instanceof Lent;
+    }
+
+    @Override
+    public synchronized void giveBack() {
+        if (place instanceof Lent) {
+            place = new OnHeap(copy());
+        }
+    }
+
+    /** @param store puts the bytes into the cache, at that address */
+    public synchronized void moveTo(Cache cache, long address, Consumer<ByteBuffer> store) {
+        place = read(bytes -> {
+            store.accept(bytes);
+            return new Cached(cache, address);
+        });
+        isReleased = false;
+    }
+
+    /** Its cache is about to drop what lies before an address. */
+    public synchronized void leaveIfBefore(long address) {
+        if (!isReleased && place instanceof Cached cached && cached.address() < address) {
+            place = new OnHeap(copy());
+        }
+    }
+
+    /** Its entry is committed, so the cache may drop it without a word. */
+    void release() {
+        isReleased = true;
+    }
+
+    public boolean isReleased() {
+        return isReleased;
+    }
+
+    /** @throws BatchGoneException only after its release */
+    void copyTo(ByteBuffer into) {
+        if (!(place instanceof Cached cached)) {
+            read(into::put);
+        } else if (!cached.cache().copy(cached.address(), length, into)) {
+            if (place.equals(cached)) {
+                throw new BatchGoneException();
+            }
+            copyTo(into);
+        }
+    }
+
+    /** The reader must neither change the buffer's bytes nor keep it. While it reads lent ones, their owner can't have them back. */
+    <T> T read(Function<ByteBuffer, T> reader) {
+        synchronized (this) {
+            if (place instanceof Lent(ByteBuffer bytes)) {
+                return reader.apply(bytes.duplicate());
+            }
+        }
+        return reader.apply(place instanceof OnHeap(ByteBuffer bytes) ? bytes.duplicate() : copy());
+    }
+
+    private ByteBuffer copy() {
+        ByteBuffer bytes = ByteBuffer.allocate(length);
+        copyTo(bytes);
+        return bytes.flip();
+    }
+}

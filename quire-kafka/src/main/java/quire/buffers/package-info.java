@@ -1,0 +1,2 @@
+/** Lends Netty's buffers to the batches that arrive in them. The front end's loops and the links' both use it. It depends only on the model. */
+package quire.buffers;
