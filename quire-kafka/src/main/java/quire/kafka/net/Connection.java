@@ -387,6 +387,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** If its client has already left, the requests that are being held back would otherwise wait for ever. */
+    void dismissForGood() {
+        if (state == State.ABANDONED && held) {
+            state = State.CLOSED;
+            attendSoon();
+        }
+        var _ = dismiss();
+    }
+
     /** Completes when the connection has closed. */
     CompletableFuture<Void> dismiss() {
         if (state == State.OPEN) {

@@ -384,7 +384,7 @@ public final class InFlightRequest {
 
     /** Closes the connection once the replies that are ready have been sent. Any thread may call this. */
     public void dismissClient() {
-        loop().execute(connection::dismiss);
+        loop().execute(connection::dismissForGood);
     }
 
     /**
