@@ -80,7 +80,7 @@ class CachedBodiesTest {
                 task -> Thread.ofPlatform().start(task));
 
         do {
-            Appended one = latest.get();
+            Appended one = Objects.requireNonNull(latest.get());
             assertThat(Arrays.mismatch(one.batch.array(), one.original)).isNegative();
         } while (!writer.isDone());
         writer.join();
