@@ -231,7 +231,7 @@ public class SqsFuzzTest {
         }
 
         List<SqsAnswer.Delivery> deliveriesOf(byte[] batch) {
-            BatchValidator.validate(batch, new Inflation(0));
+            BatchValidator.validate(new BatchBytes(batch), new Inflation(0));
             var offsets = LongArrayList.toList(LongStream.range(0, 10));
             return Objects.requireNonNull(host)
                     .find("acme", List.of(new BatchBytes(batch)), offsets, Aborts.NONE, 1 << 20)
