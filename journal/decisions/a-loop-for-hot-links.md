@@ -1,6 +1,8 @@
 # A loop for hot journals' sockets
 <!-- index: Threads and CPU | hot connections leave the engine's thread when it is full; hot entries gather when CPU is short -->
 
+Rounds and guests have since [been deleted](a-thread-for-every-loop.md).
+
 **Problem.** The engine's thread bound the ceiling of three nodes, and over a third of it was TCP, copies and checksums for hot journals.
 
 | option | verdict |

@@ -1,6 +1,8 @@
 # Working in rounds, with clients on the engine's thread
 <!-- index: Threads and CPU | a busy node flushes once in 0.9 ms, and whole client loops move onto the engine's thread while it has time -->
 
+Rounds and guests have since [been deleted](a-thread-for-every-loop.md).
+
 **Problem.** Batching clocked itself, so spare CPU became smaller turns. Three nodes at 100,000 msgs/s woke their threads 33,000 times a second, and a flush covered under
 four batches. A sleep and a wake cost 32 µs on these virtual machines. [Resting](fewer-wake-ups.md) helped only on a full machine, and made a write wait at five hops.
 
