@@ -1,5 +1,7 @@
 package quire.bucket;
 
+import java.net.ProtocolException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 
 /**
@@ -18,7 +20,11 @@ public record BucketAddress(URI endpoint, String region, String name, String pre
         return bare.isEmpty() ? "" : bare + "/";
     }
 
+    /** Of a key in a server's answer. */
     String withoutPrefix(String wholeKey) {
+        if (!wholeKey.startsWith(prefix)) {
+            throw new UncheckedIOException(new ProtocolException("the answer has a key that wasn't asked for"));
+        }
         return wholeKey.substring(prefix.length());
     }
 

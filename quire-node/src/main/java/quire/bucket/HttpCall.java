@@ -69,6 +69,7 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
     private final ArrayDeque<ByteBuffer> unsent = new ArrayDeque<>();
     private final @Nullable ByteBuffer into;
     private final Duration deadline;
+    private final Duration longestSilence;
     private final ByteArrayOutputStream gathered = new ByteArrayOutputStream();
     private final CompletableFuture<Answer> result = new WatchedFuture<>();
     private @Nullable Future<?> timer;
@@ -78,11 +79,16 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
     private long bytesToCome;
 
     private boolean wakesForPieces;
+    private long lastProgressNanos;
     private boolean isSent;
     private boolean isOver;
 
-    /** @param into takes as much of a successful answer's body as fits */
-    HttpCall(HttpRequest head, List<ByteBuffer> body, @Nullable ByteBuffer into, Duration deadline) {
+    /**
+     * @param into takes as much of a successful answer's body as fits
+     * @param longestSilence ends it before its deadline, if no byte has gone or come for so long
+     */
+    HttpCall(HttpRequest head, List<ByteBuffer> body, @Nullable ByteBuffer into, Duration deadline, Duration longestSilence) {
+ this.longestSilence = longestSilence;
         this.head = head;
         this.into = into;
         this.deadline = deadline;
@@ -108,17 +114,25 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
             fail(channel, new EOFException("the server has closed the connection"));
             return;
         }
-        timer = channel.eventLoop()
-                .schedule(
-                        () -> fail(channel, new SocketTimeoutException("none within " + deadline.toSeconds() + " s")),
-                        deadline.toMillis(),
-                        TimeUnit.MILLISECONDS);
+        lastProgressNanos = System.nanoTime();
+        watchTime(channel, lastProgressNanos);
         // A server may refuse a request before it has all of it, and close. The write then fails, but the reason can
         // still be read.
         channel.config().setOption(ChannelOption.AUTO_CLOSE, false);
         channel.pipeline().addBefore(LAST_HANDLER, null, this);
         var _ = channel.write(head);
         sendNextPiece(channel);
+    }
+
+    private void watchTime(Channel channel, long beganNanos) {
+        long now = System.nanoTime();
+        Duration taken = Duration.ofNanos(now - beganNanos);
+        long leftNanos = Math.min(deadline.minus(taken).toNanos(), longestSilence.toNanos() - (now - lastProgressNanos));
+        if (leftNanos > 0) {
+            timer = channel.eventLoop().schedule(() -> watchTime(channel, beganNanos), leftNanos, TimeUnit.NANOSECONDS);
+        } else {
+            fail(channel, new SocketTimeoutException("gave up after " + taken.toSeconds() + " s"));
+        }
     }
 
     private void sendNextPiece(Channel channel) {
@@ -136,6 +150,7 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
         boolean isLast = unsent.isEmpty();
         var _ = channel.writeAndFlush(isLast ? new DefaultLastHttpContent(piece) : new DefaultHttpContent(piece))
                 .addListener(written -> {
+lastProgressNanos = System.nanoTime();
                     if (written.isSuccess() && isLast) {
                         isSent = true;
                     } else if (written.isSuccess()) {
@@ -152,6 +167,7 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
         if (isOver) {
             return;
         }
+        lastProgressNanos = System.nanoTime();
         if (message.decoderResult().isFailure()) {
             throw new ProtocolException("the answer is cut short, or isn't HTTP");
         }

@@ -134,8 +134,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                 || (page.isTrue("IsTruncated")
                         && page.text("NextContinuationToken").isEmpty())
                 || !page.children("Contents")
-                        .allMatch(object -> object.text("Key").startsWith(address.prefix())
-                                && object.text("Size").strip().matches("[0-9]{1,18}"))) {
+                        .allMatch(object -> object.text("Size").strip().matches("[0-9]{1,18}"))) {
             throw S3Errors.failure(
                     BucketException.Reason.UNAVAILABLE,
                     address,

@@ -178,8 +178,8 @@ class BucketConnectionsTest {
             var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, "/key");
             assertThatIOException()
                     .isThrownBy(
-                            () -> connections.call(new HttpCall(head, List.of(object), null, Duration.ofSeconds(1))))
-                    .withMessage("none within 1 s");
+                            () -> connections.call(new HttpCall(head, List.of(object), null, Duration.ofSeconds(1), DEADLINE)))
+                    .withMessageContaining("gave up after");
             MemorySegment.ofBuffer(object).fill((byte) 1);
             hasFailed.complete(null);
 

@@ -1,5 +1,6 @@
 package quire.bucket;
 
+import java.util.concurrent.ExecutionException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -215,6 +216,24 @@ class S3BucketTest {
             reply(exchange, 200, "");
         });
         assertThat(bucket.put("large", List.of(ByteBuffer.allocate(32 << 20)))).succeedsWithin(DEADLINE);
+    }
+
+    @Test
+    void aLargePutThatMeetsOnlySilenceIsNotGivenTheTimeOfASlowLink() throws IOException {
+        Bucket bucket = openMock(Duration.ofSeconds(1), exchange -> exchange.getRequestBody().readAllBytes());
+
+        assertThat(bucket.put("large", List.of(ByteBuffer.allocate(32 << 20))))
+                .failsWithin(DEADLINE)
+                .withThrowableOfType(ExecutionException.class)
+                .withMessageContaining("gave up after");
+    }
+
+    @Test
+    void aListingOfAnotherPrefixIsRefused() throws IOException {
+        String page = "<R><IsTruncated>false</IsTruncated><Contents><Key>k</Key><Size>1</Size></Contents></R>";
+        Bucket bucket = openMock(DEADLINE, exchange -> reply(exchange, 200, page));
+
+        assertFails(bucket.under("other/").list("", ""), Reason.UNAVAILABLE, "wasn't asked for");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package quire.storage.disk;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -29,6 +30,9 @@ public final class SimulatedDisk implements Disk {
 
     /** Removes the first name, if any, and gives the file the second, if any. */
     private record Relink(@Nullable String from, @Nullable String to, Inode file) {}
+
+    /** A read, or the advice that one will come. */
+    public record Access(boolean isAdvice, String name, long position, int length) {}
 
     private static final class Contents {
         private byte[] bytes = {};
@@ -88,6 +92,7 @@ public final class SimulatedDisk implements Disk {
     private long capacityBytes = 1L << 40;
     private long usedBytes = UNCOUNTED;
     private long changes;
+    private Consumer<Access> onRead = _ -> {};
     private boolean readsFail;
     private long failFromChange = Long.MAX_VALUE;
     private long opensAllowed;
@@ -268,8 +273,18 @@ public final class SimulatedDisk implements Disk {
         file.unflushed.add(new Write((int) position, written));
     }
 
+    public synchronized void watchReads(Consumer<Access> listener) {
+        onRead = listener;
+    }
+
+    @Override
+    public synchronized void expectRead(String name, long position, int length) {
+        onRead.accept(new Access(true, name, position, length));
+    }
+
     @Override
     public synchronized void read(String name, long position, ByteBuffer into) throws IOException {
+        onRead.accept(new Access(false, name, position, into.remaining()));
         open(name);
         long unreadable = existing(name).unreadablePosition;
         if (readsFail || position <= unreadable && unreadable < position + into.remaining()) {
