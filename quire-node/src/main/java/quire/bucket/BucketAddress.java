@@ -1,7 +1,7 @@
 package quire.bucket;
 
-import java.net.ProtocolException;
 import java.io.UncheckedIOException;
+import java.net.ProtocolException;
 import java.net.URI;
 
 /**

@@ -87,8 +87,13 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
      * @param into takes as much of a successful answer's body as fits
      * @param longestSilence ends it before its deadline, if no byte has gone or come for so long
      */
-    HttpCall(HttpRequest head, List<ByteBuffer> body, @Nullable ByteBuffer into, Duration deadline, Duration longestSilence) {
- this.longestSilence = longestSilence;
+    HttpCall(
+            HttpRequest head,
+            List<ByteBuffer> body,
+            @Nullable ByteBuffer into,
+            Duration deadline,
+            Duration longestSilence) {
+        this.longestSilence = longestSilence;
         this.head = head;
         this.into = into;
         this.deadline = deadline;
@@ -127,7 +132,8 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
     private void watchTime(Channel channel, long beganNanos) {
         long now = System.nanoTime();
         Duration taken = Duration.ofNanos(now - beganNanos);
-        long leftNanos = Math.min(deadline.minus(taken).toNanos(), longestSilence.toNanos() - (now - lastProgressNanos));
+        long leftNanos =
+                Math.min(deadline.minus(taken).toNanos(), longestSilence.toNanos() - (now - lastProgressNanos));
         if (leftNanos > 0) {
             timer = channel.eventLoop().schedule(() -> watchTime(channel, beganNanos), leftNanos, TimeUnit.NANOSECONDS);
         } else {
@@ -150,7 +156,7 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
         boolean isLast = unsent.isEmpty();
         var _ = channel.writeAndFlush(isLast ? new DefaultLastHttpContent(piece) : new DefaultHttpContent(piece))
                 .addListener(written -> {
-lastProgressNanos = System.nanoTime();
+                    lastProgressNanos = System.nanoTime();
                     if (written.isSuccess() && isLast) {
                         isSent = true;
                     } else if (written.isSuccess()) {

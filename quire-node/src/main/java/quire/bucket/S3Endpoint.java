@@ -85,7 +85,8 @@ final class S3Endpoint implements AutoCloseable {
         HttpRequest head = headOf(sign(request.build()), sentBytes);
         long sentMillis = clock.elapsedMillis();
         try {
-            // The answer to a PUT comes only once the socket's buffers have drained, which looks like silence from here.
+            // The answer to a PUT comes only once the socket's buffers have drained, which looks like silence from
+            // here.
             HttpCall.Answer answer = connections.call(new HttpCall(
                     head, body, into, deadline.plusMillis(Bucket.transferMillis(bytes)), deadline.multipliedBy(2)));
             if (answer.headers().getTimeMillis(HttpHeaderNames.DATE) instanceof Long dateMillis) {

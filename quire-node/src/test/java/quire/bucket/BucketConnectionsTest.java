@@ -177,8 +177,8 @@ class BucketConnectionsTest {
                 new HttpConnections(HttpRoute.to(URI.create("http://127.0.0.1:" + port)), TlsLibrary.JDK, DEADLINE)) {
             var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, "/key");
             assertThatIOException()
-                    .isThrownBy(
-                            () -> connections.call(new HttpCall(head, List.of(object), null, Duration.ofSeconds(1), DEADLINE)))
+                    .isThrownBy(() -> connections.call(
+                            new HttpCall(head, List.of(object), null, Duration.ofSeconds(1), DEADLINE)))
                     .withMessageContaining("gave up after");
             MemorySegment.ofBuffer(object).fill((byte) 1);
             hasFailed.complete(null);

@@ -1,6 +1,5 @@
 package quire.bucket;
 
-import java.util.concurrent.ExecutionException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -220,7 +220,8 @@ class S3BucketTest {
 
     @Test
     void aLargePutThatMeetsOnlySilenceIsNotGivenTheTimeOfASlowLink() throws IOException {
-        Bucket bucket = openMock(Duration.ofSeconds(1), exchange -> exchange.getRequestBody().readAllBytes());
+        Bucket bucket = openMock(
+                Duration.ofSeconds(1), exchange -> exchange.getRequestBody().readAllBytes());
 
         assertThat(bucket.put("large", List.of(ByteBuffer.allocate(32 << 20))))
                 .failsWithin(DEADLINE)

@@ -52,7 +52,8 @@ class BatchScanTest {
         assertThat(countBatches()).containsOnly(BATCHES);
 
         List<Access> announced = accesses.stream().takeWhile(Access::isAdvice).toList();
-        assertThat(announced).isSortedAccordingTo(Comparator.comparing(Access::name).thenComparing(Access::position));
+        assertThat(announced)
+                .isSortedAccordingTo(Comparator.comparing(Access::name).thenComparing(Access::position));
         assertThat(accesses.subList(announced.size(), accesses.size()))
                 .hasSize(PARTITIONS * BATCHES)
                 .allMatch(read -> !read.isAdvice() && announced.stream().anyMatch(advice -> covers(advice, read)));
@@ -67,12 +68,15 @@ class BatchScanTest {
     @Test
     void aDamagedBatchEndsOnlyItsOwnRangeAndIsReported() {
         var _ = countBatches();
-        Access third = accesses.stream().filter(access -> !access.isAdvice()).toList().get(BATCHES + 2);
+        Access third =
+                accesses.stream().filter(access -> !access.isAdvice()).toList().get(BATCHES + 2);
         workload.disk().flipBit(third.name(), third.position() + third.length() - 1);
 
         assertThat(countBatches()).containsExactly(BATCHES, 2, BATCHES);
 
         workload.running().drainForeground();
-        assertThat(workload.running().damage).isNotEmpty().allMatch(damage -> damage.range().partitionId() == 1);
+        assertThat(workload.running().damage)
+                .isNotEmpty()
+                .allMatch(damage -> damage.range().partitionId() == 1);
     }
 }
