@@ -85,7 +85,7 @@ final class EngineHost implements Host {
     private final @Nullable BucketHost bucketHost;
     private final IdleHeap idleHeap;
     private final FreezeMeter freezes;
-    private final SchedulerHints hints = new SchedulerHints();
+    private final SchedulerHints hints;
     private final StarvationMeter starvation = new StarvationMeter();
     private final FlushMeter flushes = new FlushMeter();
     private final Store store;
@@ -104,6 +104,7 @@ final class EngineHost implements Host {
         this.config = config;
         this.fatalErrors = fatalErrors;
         this.plan = ThreadPlan.of(config.settings());
+        this.hints = new SchedulerHints(plan.busyTurn().isZero());
         this.loop = new PacedLoop("engine", plan.busyTurn());
         this.catalogFile = new CatalogFile(config.data(), "catalog");
         this.amendmentsFile = new CatalogFile(config.data(), "amendments");

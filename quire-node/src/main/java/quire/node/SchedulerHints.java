@@ -21,7 +21,10 @@ import java.util.regex.Pattern;
 /**
  * Tells Linux which threads clients wait for. It often wakes a thread on a busy core though another is idle, and one of the
  * two then waits out the other's time slice of several milliseconds. So threads on a write's path get short slices, which
- * lets them go first when they wake, and background threads never go first. No thread's share of the CPU changes.
+ * lets them go first when they wake, and background threads never go first.
+ *
+ * <p>Every write also passes through the one engine of each replica, and Linux would share a core equally between that and any
+ * other thread. So on a node with cores of its own, the others become nicer: journal/decisions/what-the-slowest-writes-wait-for.md.
  *
  * <p>It is only advice, so refusals are ignored. Kernels before 6.12 ignore the slices.
  */
@@ -30,6 +33,18 @@ final class SchedulerHints {
     private static final Pattern BACKGROUND =
             Pattern.compile("storage-|maintenance-|cleaner-|C[12] CompilerThr|G1 Refine|G1 Conc");
     private static final long URGENT_SLICE_NANOS = 300_000;
+
+    /** The compiler is here, since a cold node that is short of CPU needs it most. */
+    private static final Pattern AFTER_ENGINE =
+            Pattern.compile("hot-links-|kafka-|reader-|maintenance-|ForkJoinPool-|C[12] CompilerThr|G1 Refine|G1 Conc");
+
+    private static final Pattern LAST = Pattern.compile("storage-|cleaner-|tier-|bucket-");
+
+    // These leave a thread 0.4 and 0.1 times the engine's weight.
+    private static final int AFTER_ENGINE_NICENESS = 4;
+    private static final int LAST_NICENESS = 10;
+    private static final int MOST_NICENESS = 19;
+
     private static final long BUSY_BYTES_PER_SECOND = 256 << 10;
 
     private static final String THREADS = "/proc/self/task";
@@ -41,6 +56,7 @@ final class SchedulerHints {
     // The kernel's struct sched_attr, and two of its policies.
     private static final long ATTRIBUTES_BYTES = 48;
     private static final long POLICY_AT = 4;
+    private static final long NICENESS_AT = 16;
     private static final long SLICE_AT = 24;
     private static final int USUAL_POLICY = 0;
     private static final int BATCH_POLICY = 3;
@@ -54,8 +70,14 @@ final class SchedulerHints {
                         Linker.Option.firstVariadicArg(1));
     }
 
+    private final boolean hasOwnCores;
     private Set<String> knownIds = Set.of();
     private long lastLogBytes = Long.MAX_VALUE;
+
+    /** @param hasOwnCores if not, a nicer thread would make way for other processes rather than for the engine */
+    SchedulerHints(boolean hasOwnCores) {
+        this.hasOwnCores = hasOwnCores;
+    }
 
     /** Once a second. */
     void review(long logBytes) {
@@ -85,23 +107,40 @@ final class SchedulerHints {
         }
     }
 
-    /** Keeps the thread's niceness, and any policy that an operator has chosen. */
-    private static void advise(long id, String name) {
+    /** Keeps any policy that an operator has chosen. */
+    private void advise(long id, String name) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
             if (!call(SET_ATTRIBUTES + 1, id, attributes, ATTRIBUTES_BYTES)
                     || attributes.get(JAVA_INT, POLICY_AT) != USUAL_POLICY) {
                 return;
             }
-            if (URGENT.matcher(name).lookingAt()) {
-                attributes.set(JAVA_LONG, SLICE_AT, URGENT_SLICE_NANOS);
-                call(SET_ATTRIBUTES, id, attributes, 0);
-            } else if (BACKGROUND.matcher(name).lookingAt()) {
-                attributes.set(JAVA_INT, POLICY_AT, BATCH_POLICY);
-                attributes.set(JAVA_LONG, SLICE_AT, 0);
+            boolean isUrgent = URGENT.matcher(name).lookingAt();
+            boolean isBackground = BACKGROUND.matcher(name).lookingAt();
+            int nicer = hasOwnCores ? nicenessOverEngine(name) : 0;
+            if (isUrgent || isBackground || nicer > 0) {
+                // A new thread has its maker's niceness, and only a privileged process may lower that.
+                int niceness = Math.min(nicenessOfProcess(arena) + nicer, MOST_NICENESS);
+                attributes.set(JAVA_INT, NICENESS_AT, Math.max(niceness, attributes.get(JAVA_INT, NICENESS_AT)));
+                attributes.set(JAVA_INT, POLICY_AT, isBackground ? BATCH_POLICY : USUAL_POLICY);
+                attributes.set(JAVA_LONG, SLICE_AT, isUrgent ? URGENT_SLICE_NANOS : 0);
                 call(SET_ATTRIBUTES, id, attributes, 0);
             }
         }
+    }
+
+    private static int nicenessOverEngine(String name) {
+        if (LAST.matcher(name).lookingAt()) {
+            return LAST_NICENESS;
+        }
+        return AFTER_ENGINE.matcher(name).lookingAt() ? AFTER_ENGINE_NICENESS : 0;
+    }
+
+    /** That of its first thread, which is the operator's choice. */
+    private static int nicenessOfProcess(Arena arena) {
+        MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+        call(SET_ATTRIBUTES + 1, ProcessHandle.current().pid(), attributes, ATTRIBUTES_BYTES);
+        return attributes.get(JAVA_INT, NICENESS_AT);
     }
 
     private static boolean call(long number, long id, MemorySegment attributes, long sizeOrFlags) {

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.StringJoiner;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -19,6 +21,8 @@ class SchedulerHintsTest {
     /** In a thread's stat file, from 0. */
     private static final int POLICY_FIELD = 40;
 
+    private static final int NICENESS_FIELD = 18;
+
     @ParameterizedTest
     @CsvSource({"storage-0, 3", "engine-1-1, 0", "controller, 0"})
     void onlyBackgroundThreadsGetTheBatchPolicy(String name, int policy) throws Exception {
@@ -27,7 +31,7 @@ class SchedulerHintsTest {
                 new ProcessBuilder("sh", "-c", "chrt --batch 0 true").start().waitFor() == 0,
                 "this kernel lets a process choose its policy");
         var advised = new FutureTask<>(() -> {
-            new SchedulerHints().giveToNewThreads();
+            new SchedulerHints(false).giveToNewThreads();
             return policyOfThisThread();
         });
 
@@ -36,8 +40,44 @@ class SchedulerHintsTest {
         assertThat(advised.get()).isEqualTo(policy);
     }
 
+    /** It runs in a JVM of its own, since the advice goes to all of a process's threads and can't be taken back. */
+    @ParameterizedTest
+    @CsvSource({"true, 0 4 10 0", "false, 0 0 0 0"})
+    void otherThreadsMakeWayForTheEngineOnlyOnANodesOwnCores(boolean hasOwnCores, String expected) throws Exception {
+        assumeTrue(policyOfThisThread() == 0 && fieldOfThisThread(NICENESS_FIELD) <= 9, "the tests run at a usual priority");
+        Process child = new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        SchedulerHintsTest.class.getName(),
+                        Boolean.toString(hasOwnCores))
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+
+        assertThat(child.inputReader().readLine()).isEqualTo(expected);
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        int usual = fieldOfThisThread(NICENESS_FIELD);
+        var nicer = new StringJoiner(" ");
+        for (String name : List.of("engine-1-1", "kafka-1-1", "bucket-1-1", "controller")) {
+            var advised = new FutureTask<>(() -> {
+                new SchedulerHints(Boolean.parseBoolean(arguments[0])).giveToNewThreads();
+                return fieldOfThisThread(NICENESS_FIELD) - usual;
+            });
+            Thread.ofPlatform().name(name).start(advised);
+            nicer.add(advised.get().toString());
+        }
+        System.out.println(nicer);
+    }
+
     private static int policyOfThisThread() throws IOException {
+        return fieldOfThisThread(POLICY_FIELD);
+    }
+
+    private static int fieldOfThisThread(int field) throws IOException {
         String stat = Files.readString(Path.of("/proc/thread-self/stat")).replaceFirst("\\(.*\\)", "name");
-        return Integer.parseInt(stat.split(" ", -1)[POLICY_FIELD]);
+        return Integer.parseInt(stat.split(" ", -1)[field]);
     }
 }

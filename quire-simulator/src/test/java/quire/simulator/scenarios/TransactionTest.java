@@ -522,6 +522,8 @@ class TransactionTest {
         long connectedNanos = earlier.elapsedNanos();
         earlier.setDuty(NodeInfo.Duty.MAINTENANCE);
         cluster.runUntil(() -> till.coordinatingJournal().hasLeader() && till.coordinator() != earlier, ofSeconds(10));
+        // Or a node with stale metadata may send the commit to the earlier one, which then knows of a newer connection.
+        cluster.runFor(ofSeconds(1));
         succeed(till.end(true));
         succeed(till.write(orders, "half of the second"));
         earlier.setDuty(NodeInfo.Duty.NORMAL);
