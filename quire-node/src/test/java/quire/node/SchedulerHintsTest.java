@@ -44,7 +44,9 @@ class SchedulerHintsTest {
     @ParameterizedTest
     @CsvSource({"true, 0 4 10 0", "false, 0 0 0 0"})
     void otherThreadsMakeWayForTheEngineOnlyOnANodesOwnCores(boolean hasOwnCores, String expected) throws Exception {
-        assumeTrue(policyOfThisThread() == 0 && fieldOfThisThread(NICENESS_FIELD) <= 9, "the tests run at a usual priority");
+        assumeTrue(
+                policyOfThisThread() == 0 && fieldOfThisThread(NICENESS_FIELD) <= 9,
+                "the tests run at a usual priority");
         Process child = new ProcessBuilder(
                         ProcessHandle.current().info().command().orElseThrow(),
                         "--enable-native-access=ALL-UNNAMED",
