@@ -102,6 +102,11 @@ final class SqsCalls {
 
     void tick() {
         tick++;
+        retryResting();
+    }
+
+    /** Most refusals are for metadata that this node has yet to get. */
+    void retryResting() {
         if (!resting.isEmpty()) {
             List<Operation> due = resting;
             resting = new ArrayList<>();
@@ -184,6 +189,7 @@ final class SqsCalls {
         private final Leader leader;
         private final @Nullable Path path;
         private final long sentTick = tick;
+ private final long sentVersion = node.cluster().version();
         private int ticksSinceHandover;
         private boolean isAwaited = true;
 
@@ -204,10 +210,12 @@ final class SqsCalls {
             SqsAnswer answer = reply.answer();
             boolean isOfUse = isAwaited || (answer.result() == SqsResult.OK && !operation.kind.isHarmfulIfLate);
             stopAwaiting();
-            if (isOfUse && !operation.isDone) {
-                operation.take(answer);
-            } else {
+            if (!isOfUse || operation.isDone) {
                 giveBack(operation.topic, answer.deliveries());
+            } else if (answer.result() == SqsResult.UNAVAILABLE && node.cluster().version() != sentVersion) {
+                operation.tryNow();
+            } else {
+                operation.take(answer);
             }
         }
 

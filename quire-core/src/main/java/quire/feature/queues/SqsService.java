@@ -36,7 +36,8 @@ final class SqsService implements SqsDesk {
     @Override
     public void onMetadata() {
         executor.onMetadata();
-        polls.onMetadata();
+        calls.retryResting();
+ polls.onMetadata();
     }
 
     @Override

@@ -160,6 +160,22 @@ class SqsCallsTest extends QueueStory {
     }
 
     @Test
+    void anotherTenantsNewLoginHoldsARequestUpOnlyUntilItsNodeHasHeard() {
+        for (int turn = 0; turn < 5; turn++) {
+            SimulatedNetwork.Hold news = cluster.network().holdMetadataFor(asked);
+            cluster.administer(new TenantCommand.Create(new Tenant("other" + turn, List.of(), Map.of()), turn));
+            cluster.await(queue.leader().broker().sync());
+            CompletableFuture<SqsAnswer> answer = deskOf(asked).count(queue.topic(), PRESENT);
+            cluster.runFor(ofMillis(5));
+
+            news.deliver();
+            cluster.runFor(ofMillis(10));
+
+            assertThat(answer).isDone();
+        }
+    }
+
+    @Test
     void aLeaderThatIsCutOffDoesNotCallTheQueueEmpty() {
         assertThat(receive()).hasSize(1);
         SimulatedNode leader = queue.leader();
