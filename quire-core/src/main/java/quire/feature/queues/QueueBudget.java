@@ -69,7 +69,8 @@ public final class QueueBudget {
         long own = queues.weightOf(tenant) + extraByTenant.getLong(tenant);
         long all = queues.weight() + extra;
         long spare = spareOf(journalBytes, own, all);
-        if (spare >= (long) Deliveries.MAX_UNFINISHED * Range.BYTES) {
+        // A long queue leaves that much to its tenant's others, and must be able to borrow before it comes to it.
+if (spare >= 2L * Deliveries.MAX_UNFINISHED * Range.BYTES) {
             return spare;
         }
         double fullness =

@@ -1,0 +1,29 @@
+# SQS's API on top of queues
+<!-- index: Clients, groups and tenants | a receive commits "hidden until then", so there are no locks; any node answers, on its client port -->
+
+**Problem.** Only JVM clients have a share consumer, and a planned restart repeats every running job, since locks live in a leader's memory.
+SQS's API has an SDK in every language, and the job frameworks speak it.
+
+**Chosen.** [The manual](../../docs/use/sqs.md) has the rules. An SQS queue is a topic of one partition with one queue row, and no new kind of entry. A message in flight is a range that is
+"available, delivered n times, due then", which backoff had already. Its receipt is its offset and n. So kills, moves, backups and restores needed no new code.
+
+## Options, and wrong guesses
+
+- **Locks, renewed by the node that was asked,** as share groups have. They die with a leader, which is the problem. A commit for each receive costs a third commit for a job, and receives that wait together share it.
+- **Hiding before reading** would hide messages whose read fails or waits for the bucket. So a round peeks, reads, and then hides what is still ready.
+- **Exact due times** give each message a range of its own. They are rounded up to 100 ms.
+- **The messages of share groups between nodes** carry sessions and members. SQS has its own few (`SqsMessage`), fenced by the leader's epoch, with recent calls remembered against duplicates.
+- **Retrying everything after silence.** A late change of visibility can undo a newer one, and a late purge takes later messages. So those two get 503, unless the epoch has changed.
+- **Trusting the asked node's check of a key.** A node that is cut off from the controller would serve a revoked login. The leader refuses a call that was checked with metadata older than the last change of rights.
+- **An empty answer from a leader's memory.** A deposed leader would call a queue empty. A receive without a wait confirms the leadership first.
+- **Long polls at the leader** would send a message for each renewal, and keep idle queues in memory. They wait on the asked node, which leaves one watch with the leader.
+- **Messages for a client that has left** are given back, with their count, and only once. Otherwise each closed long poll would bring a message nearer to its dead-letter queue.
+- **Counting wrong keys as failed logins.** Keys can't be guessed, and a lockout would let anyone who knows a key's id shut its tenant out. The connection is closed, and the audit log told.
+- **Status 400 for throttling,** as SQS has it. Every SDK retries a 503.
+- **120,000 messages in flight** need 4 MiB, which is half of the most that a journal's queues may hold, and twice a tenant's room. The limit stayed.
+  At first a queue stopped at its journal's own share, 18,496 messages with a heap of 1 GB: it never came near enough to the end of that to borrow (`SqsInFlightTest`).
+
+The HTTP has no pipelining and no chunked requests, which no SDK sends. With `auth=none`, requests from browsers are refused, or any web page could purge a developer's queues.
+The first simulated schedules found no bug in SQS's code, but [one in catching up](../bugs/replication/a-cleaned-copy-whose-id-was-taken-again.md).
+
+[The results](../../docs/performance/results.md#sqss-api) compare it with ElasticMQ.
