@@ -70,7 +70,7 @@ public final class QueueBudget {
         long all = queues.weight() + extra;
         long spare = spareOf(journalBytes, own, all);
         // A long queue leaves that much to its tenant's others, and must be able to borrow before it comes to it.
-if (spare >= 2L * Deliveries.MAX_UNFINISHED * Range.BYTES) {
+        if (spare >= 2L * Deliveries.MAX_UNFINISHED * Range.BYTES) {
             return spare;
         }
         double fullness =

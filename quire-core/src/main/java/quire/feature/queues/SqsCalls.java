@@ -189,7 +189,7 @@ final class SqsCalls {
         private final Leader leader;
         private final @Nullable Path path;
         private final long sentTick = tick;
- private final long sentVersion = node.cluster().version();
+        private final long sentVersion = node.cluster().version();
         private int ticksSinceHandover;
         private boolean isAwaited = true;
 
@@ -212,7 +212,8 @@ final class SqsCalls {
             stopAwaiting();
             if (!isOfUse || operation.isDone) {
                 giveBack(operation.topic, answer.deliveries());
-            } else if (answer.result() == SqsResult.UNAVAILABLE && node.cluster().version() != sentVersion) {
+            } else if (answer.result() == SqsResult.UNAVAILABLE
+                    && node.cluster().version() != sentVersion) {
                 operation.tryNow();
             } else {
                 operation.take(answer);

@@ -37,7 +37,7 @@ final class SqsService implements SqsDesk {
     public void onMetadata() {
         executor.onMetadata();
         calls.retryResting();
- polls.onMetadata();
+        polls.onMetadata();
     }
 
     @Override

@@ -1,11 +1,10 @@
 package quire.simulator.scenarios;
 
-import quire.broker.Host;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import quire.broker.Host;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.SqsDesk;
 import quire.feature.queues.SqsResult;
@@ -37,7 +36,10 @@ class SqsInFlightTest extends QueueStory {
         int inFlight = 0;
         int received;
         do {
-            received = cluster.await(desk.receive(queue.topic(), wanted, () -> SqsResult.OK).answer()).deliveries().size();
+            received = cluster.await(desk.receive(queue.topic(), wanted, () -> SqsResult.OK)
+                            .answer())
+                    .deliveries()
+                    .size();
             inFlight += received;
         } while (received > 0);
 
