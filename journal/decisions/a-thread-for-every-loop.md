@@ -60,6 +60,20 @@ Five nodes on five cores of a busy machine, at 30,000 msgs/s each, side by side,
 **A rest caps a connection** at about one receive window a turn. With only the hot loop resting for 2 ms, four-core nodes twice fell from 375,000 msgs/s to under 300,000. So larger nodes don't rest by default, though at that rate a rest
 of 1 ms on the engine alone saved a tenth of the CPU.
 
+## Waiting for a core
+
+With everything on, at 85,000 msgs/s a node, nodes used 2.6 of their four cores and the engine still waited for one for an eighth of its time. These were switched every 4 s within one run, three times each.
+The host took 5% of the machine, in bursts, which is what the highest figures show.
+
+| | the seconds' quiet p99, ms, in three turns | verdict |
+|---|---|---|
+| As built | 23-30; 16-22; 20-26 | |
+| Without `SchedulerHints` | 24-73; 26-33; 15-25 | They stay, though the gain is near the noise. In every turn the flusher waited longer for a core without them: 0.14 to 0.18 of its time against 0.11 to 0.12 |
+| The bucket's threads and the hot loop never go first | 22-35; 11-23; 16-43 | No gain |
+| Background threads at niceness 7 | 92-153; 12-19; 42-47 | No gain shown |
+| A loop wakes others only at the end of its reads or tasks ([the patch](a-thread-for-every-loop.patch)) | 42-47; 12-26; 40-71 | No gain shown, and no fewer context switches |
+| The engine rests for 0.7 ms | 22-23; 13-31; 50-63 | Its CPU fell from 0.65 to 0.54 of a core, but the median task waited 0.3 ms longer |
+
 ## Wrong guesses
 
 - We expected `Shaper` to take a starved engine's late probes for a full link. At 125,000 a node it held bytes back three times in a minute, on the node that was watched. It is the hot window that closes when quiet commits are late.
