@@ -2,10 +2,12 @@ package quire.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -232,6 +234,35 @@ class PeerLinksTest {
     }
 
     @Test
+    void aHotLinkThatIsReadSlowlyCountsAsFullAndHoldsOnlySoMuch() throws Exception {
+        assumeTrue(Epoll.isAvailable());
+        Peer one = new Peer(1, 10, 5);
+        one.loop.execute(() ->
+                one.links.topologyChanged(new Topology(new TreeMap<>(), List.of(row(0, JournalKind.HOT)))));
+        Message large = append(0, 1, 1_000_000);
+        long readBytes = 0;
+        boolean wasFull = false;
+
+        try (Socket link = sendAsNodeTwo(address(2), Message.Lane.HOT, out -> MessageCodec.write(PULL, out))) {
+            one.await("2/20 " + PULL);
+            for (int tick = 0; tick < 100; tick++) {
+                IntStream.range(0, 5).forEach(_ -> one.links.send(2, large));
+                readBytes += link.getInputStream().readNBytes(200_000).length;
+                wasFull |= one.loop
+                        .submit(() -> {
+                            one.links.tick();
+                            return one.links.isLinkFull(2);
+                        })
+                        .get();
+            }
+        }
+
+        assertThat(wasFull).isTrue();
+        assertThat(readBytes).isEqualTo(20_000_000);
+        assertThat(one.links.sentBytes()).isBetween(readBytes, readBytes + (100 << 20));
+    }
+
+    @Test
     void aHotConnectionThatBreaksIsReportedAndMadeAgain() throws Exception {
         Peer two = new Peer(2, 20, 5);
         Peer one = leaderOfAHotJournalThatHasReached(two);
@@ -351,8 +382,13 @@ class PeerLinksTest {
 
     @SafeVarargs
     private Socket sendAsNodeTwo(Address advertised, Consumer<ByteWriter>... bodies) throws IOException {
+        return sendAsNodeTwo(advertised, Message.Lane.DATA, bodies);
+    }
+
+    @SafeVarargs
+    private Socket sendAsNodeTwo(Address advertised, Message.Lane lane, Consumer<ByteWriter>... bodies) throws IOException {
         ByteBuf bytes = Unpooled.buffer();
-        new Frames().write(new Greeting(5, new Member(2, 20, 0), advertised, 1, Message.Lane.DATA)::write, bytes);
+        new Frames().write(new Greeting(5, new Member(2, 20, 0), advertised, 1, lane)::write, bytes);
         for (Consumer<ByteWriter> body : bodies) {
             new Frames().write(body, bytes);
         }
