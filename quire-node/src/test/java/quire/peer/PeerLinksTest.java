@@ -386,7 +386,8 @@ class PeerLinksTest {
     }
 
     @SafeVarargs
-    private Socket sendAsNodeTwo(Address advertised, Message.Lane lane, Consumer<ByteWriter>... bodies) throws IOException {
+    private Socket sendAsNodeTwo(Address advertised, Message.Lane lane, Consumer<ByteWriter>... bodies)
+            throws IOException {
         ByteBuf bytes = Unpooled.buffer();
         new Frames().write(new Greeting(5, new Member(2, 20, 0), advertised, 1, lane)::write, bytes);
         for (Consumer<ByteWriter> body : bodies) {
