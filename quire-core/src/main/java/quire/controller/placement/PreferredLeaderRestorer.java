@@ -1,5 +1,7 @@
 package quire.controller.placement;
 
+import quire.model.metadata.JournalKind;
+import quire.protocol.NodeReport;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,6 +43,10 @@ final class PreferredLeaderRestorer {
         this.weights = weights;
     }
 
+    void report(int node, NodeReport report) {
+        throttle.report(node, report.copiedBytes(), report.loads());
+    }
+
     /** Whether no journal has lately been kept from its preferred leader. Until then, an imbalance may pass by itself. */
     boolean isCalm() {
         return calmSeconds >= AFTERMATH_SECONDS;
@@ -66,17 +72,20 @@ final class PreferredLeaderRestorer {
         }
     }
 
-    /** A second's handovers. The lightest go first, to warm up a new process before the heavy ones reach it. */
+    /**
+     * A second's handovers. Hot journals go first: they are most of what other nodes carry meanwhile, and their few clients warm
+     * up a new process before the quiet tenants log in. Of each kind the lightest go first.
+     */
     List<Yield> handovers(Topology topology) {
         List<JournalRow> ready = topology.journals().stream()
                 .filter(row -> row.hasLeader() && row.awaitsPreferredLeader() && canRestore(row, topology))
-                .sorted(Comparator.comparingDouble(weights))
+                .sorted(Comparator.comparing((JournalRow row) -> row.kind() != JournalKind.HOT).thenComparingDouble(weights))
                 .toList();
         Int2IntOpenHashMap room =
                 throttle.admit(ready.stream().map(JournalRow::preferredLeader).collect(Collectors.toSet()), topology);
         List<Yield> yields = new ArrayList<>();
         for (JournalRow row : ready) {
-            if (room.addTo(row.preferredLeader(), -1) > 0) {
+            if (room.addTo(row.preferredLeader(), -throttle.placesOf(row)) > 0) {
                 yields.add(new Yield(row.id(), row.epoch(), row.preferredLeader()));
             }
         }

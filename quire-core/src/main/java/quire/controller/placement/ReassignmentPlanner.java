@@ -31,6 +31,7 @@ public final class ReassignmentPlanner {
 
     public void report(int node, NodeReport report) {
         policy.report(node, report);
+        restorer.report(node, report);
         mover.report(node, report.holed());
         mover.reportCopying(node, report);
         space.reportRoom(node, report.hasRoom());

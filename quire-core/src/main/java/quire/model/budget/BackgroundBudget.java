@@ -1,5 +1,7 @@
 package quire.model.budget;
 
+import quire.model.WatchedFuture;
+import java.util.concurrent.CompletableFuture;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -51,6 +53,13 @@ public final class BackgroundBudget {
         waiting.incrementAndGet();
         rateOf(work).add(bytes, task);
         runWaiting(rateOf(work));
+    }
+
+    /** Completes when {@link #inTurn} would run a task. */
+    public CompletableFuture<Void> awaitTurn(Work work, long bytes) {
+        var turn = new WatchedFuture<Void>();
+        inTurn(work, bytes, () -> turn.complete(null));
+        return turn;
     }
 
     /** The work has so much more to do because of what is being written, and must outrun that. For the engine thread. */

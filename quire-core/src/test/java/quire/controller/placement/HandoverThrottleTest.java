@@ -2,6 +2,7 @@ package quire.controller.placement;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import quire.protocol.NodeReport;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -53,6 +54,30 @@ class HandoverThrottleTest {
         int patience = HandoverThrottle.CATCH_UP_PATIENCE_SECONDS;
         assertEquals(Collections.nCopies(patience, 0), admittedEachSecond(patience, true));
         assertEquals(List.of(1), admittedEachSecond(1, true));
+    }
+
+    @Test
+    void aNodeThatStillCopiesApaceLeadsNothingForAnHour() {
+        pending.put(journal(1).withInSync(members(2, 3)));
+
+        int waited = 0;
+        do {
+            throttle.report(RETURNED, ++waited * (50L << 20), List.of());
+        } while (admittedEachSecond(1, true).getFirst() == 0);
+
+        assertEquals(3601, waited);
+    }
+
+    @Test
+    void aQuietJournalWhoseTenantsAreAtWorkHasASecondToItself() {
+        throttle.report(2, 0, List.of(load(0, 300_000), load(1, 3000)));
+
+        assertEquals(2, throttle.placesOf(journal(0)));
+        assertEquals(1, throttle.placesOf(journal(1)));
+    }
+
+    private static NodeReport.Load load(int journal, long costPerSecond) {
+        return new NodeReport.Load(journal, costPerSecond, 0, List.of(), List.of());
     }
 
     @Test

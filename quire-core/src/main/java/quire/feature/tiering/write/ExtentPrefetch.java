@@ -2,6 +2,7 @@ package quire.feature.tiering.write;
 
 import static quire.model.WatchedFuture.completedFuture;
 
+import quire.model.budget.Work;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -151,7 +152,7 @@ final class ExtentPrefetch {
                 GETS_AT_ONCE,
                 service.worker(),
                 download -> butForAnOutage(
-                        download.range, download.range.download(loan).thenAccept(bytes -> download.bytes = bytes)));
+                        download.range, service.budget().awaitTurn(Work.REWRITE, download.range.length()).thenCompose(_ -> download.range.download(loan)).thenAccept(bytes -> download.bytes = bytes)));
     }
 
     private List<Download> planRound() {
