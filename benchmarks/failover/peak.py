@@ -35,7 +35,6 @@ from .deployment import hook_library
 ZONES = 3
 PARTITIONS_PER_TENANT = 5
 CALM_SECONDS = 5
-SURGE_SET_UP_SECONDS = 6
 PROGRESS = re.compile(
     r" *\d+ s +([\d,]+) acked +[\d,]+ read +([\d,]+) waiting +p99 ms: quiet ack ([\d.]+), read ([\d.]+);"
     r" hot read ([\d.]+) +slowest ack (\d+)"
@@ -213,12 +212,16 @@ def half_cpu(peak, name, seconds):
 
 def surge(peak, rate, seconds):
     """Hot tenants add that rate, on other topics. The figures are of the steady load."""
-    start = int(time.time()) + SURGE_SET_UP_SECONDS
-    words = f"--topic surge --quiet-share 0.0001 --hot-retention 3s --rate {rate} --warmup 0s --duration {seconds}s --start-at {start}"
-    with peak.generator("surge", peak.spare_cores, 2 * peak.options.hot_tenants, words.split()):
-        time.sleep(start - time.time())
+    words = f"--topic surge --quiet-share 0.0001 --hot-retention 3s --rate {rate} --warmup 0s --duration 600m"
+    with peak.generator("surge", peak.spare_cores, 2 * peak.options.hot_tenants, words.split()) as added:
+        for line in added.process.stderr:
+            print("added load:", line, end="", file=sys.stderr, flush=True)
+            if PROGRESS.match(line):
+                break
+        else:
+            sys.exit("the added load didn't start")
         began, before = time.monotonic(), peak.cluster.metrics()
-        time.sleep(int(seconds) - 1)
+        time.sleep(int(seconds))
         grown = peak.cluster.metrics() - before
     print(f"both loads together carried {grown['quire_appended_messages_total'] / grown['time']:.0f}/s", flush=True)
     return began
