@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quire.model.metadata.JournalKind.HOT;
 import static quire.model.metadata.JournalKind.QUIET;
 
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -299,7 +300,7 @@ class BalancingTest {
 
     @ParameterizedTest
     @ValueSource(doubles = {0.5, 0.75, 1})
-    void aRestartMovesNoPartitionAndOnlyThatNodesJournalsAndTheLightestComeBackFirst(double zipf) {
+    void aRestartMovesNoPartitionAndOnlyThatNodesJournalsAndTheHotOnesComeBackFirst(double zipf) {
         ModelCluster cluster = settled(zipf);
         List<Integer> leaders = cluster.leaders();
 
@@ -316,7 +317,8 @@ class BalancingTest {
                             .map(Yield::journal)
                             .map(cluster.journals()::get)
                             .map(JournalRow::kind))
-                    .endsWith(HOT);
+                    .startsWith(HOT)
+                    .isSortedAccordingTo(Comparator.comparing(kind -> kind != HOT));
             cluster.handovers.clear();
         }
         assertThat(cluster.moves()).isEmpty();

@@ -1,5 +1,6 @@
 package quire.controller.placement;
 
+import quire.model.metadata.NodeHealth;
 import quire.model.metadata.JournalKind;
 import quire.protocol.NodeReport;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -79,7 +80,7 @@ final class PreferredLeaderRestorer {
     List<Yield> handovers(Topology topology) {
         List<JournalRow> ready = topology.journals().stream()
                 .filter(row -> row.hasLeader() && row.awaitsPreferredLeader() && canRestore(row, topology))
-                .sorted(Comparator.comparing((JournalRow row) -> row.kind() != JournalKind.HOT).thenComparingDouble(weights))
+                .sorted(Comparator.comparing((JournalRow row) -> !goesFirst(row, topology)).thenComparingDouble(weights))
                 .toList();
         Int2IntOpenHashMap room =
                 throttle.admit(ready.stream().map(JournalRow::preferredLeader).collect(Collectors.toSet()), topology);
@@ -90,6 +91,13 @@ final class PreferredLeaderRestorer {
             }
         }
         return yields;
+    }
+
+    /** A node that has lately been slow must show with light journals that it no longer is. */
+    private static boolean goesFirst(JournalRow row, Topology topology) {
+        return row.kind() == JournalKind.HOT
+                && topology.node(row.preferredLeader()) instanceof NodeInfo preferred
+                && preferred.health() == NodeHealth.HEALTHY;
     }
 
     private boolean canRestore(JournalRow row, Topology topology) {
