@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quire.model.metadata.JournalKind.HOT;
 import static quire.model.metadata.JournalKind.QUIET;
 
-import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;

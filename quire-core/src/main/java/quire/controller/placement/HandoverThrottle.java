@@ -1,14 +1,14 @@
 package quire.controller.placement;
 
-import quire.model.metadata.JournalKind;
-import quire.model.metadata.JournalRow;
-import quire.protocol.NodeReport;
-import java.util.List;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import quire.model.metadata.JournalKind;
+import quire.model.metadata.JournalRow;
 import quire.model.metadata.Topology;
+import quire.protocol.NodeReport;
 
 /**
  * How many journals a node can start to lead in one second without its clients feeling it.

@@ -1,8 +1,5 @@
 package quire.controller.placement;
 
-import quire.model.metadata.NodeHealth;
-import quire.model.metadata.JournalKind;
-import quire.protocol.NodeReport;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,10 +11,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.commit.PendingCommit;
 import quire.controller.membership.FailureDetector;
+import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
+import quire.model.metadata.NodeHealth;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
 import quire.protocol.ControlMessage.Yield;
+import quire.protocol.NodeReport;
 
 /**
  * Hands each journal to its {@linkplain JournalRow#preferredLeader preferred leader} whenever that node can take it. So a
@@ -80,7 +80,8 @@ final class PreferredLeaderRestorer {
     List<Yield> handovers(Topology topology) {
         List<JournalRow> ready = topology.journals().stream()
                 .filter(row -> row.hasLeader() && row.awaitsPreferredLeader() && canRestore(row, topology))
-                .sorted(Comparator.comparing((JournalRow row) -> !goesFirst(row, topology)).thenComparingDouble(weights))
+                .sorted(Comparator.comparing((JournalRow row) -> !goesFirst(row, topology))
+                        .thenComparingDouble(weights))
                 .toList();
         Int2IntOpenHashMap room =
                 throttle.admit(ready.stream().map(JournalRow::preferredLeader).collect(Collectors.toSet()), topology);

@@ -1,11 +1,11 @@
 package quire.model.budget;
 
-import quire.model.WatchedFuture;
-import java.util.concurrent.CompletableFuture;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import quire.model.Ticks;
+import quire.model.WatchedFuture;
 
 /**
  * Paces all of a node's background {@link Work}. It shares the CPU, the disk and the links with producers, and which of those

@@ -2,7 +2,6 @@ package quire.controller.placement;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import quire.protocol.NodeReport;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +15,7 @@ import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
+import quire.protocol.NodeReport;
 
 /** Node 1 has restarted, and is the preferred leader of two journals that node 2 leads meanwhile. */
 class HandoverThrottleTest {

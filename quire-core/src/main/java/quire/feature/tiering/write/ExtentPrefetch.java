@@ -2,7 +2,6 @@ package quire.feature.tiering.write;
 
 import static quire.model.WatchedFuture.completedFuture;
 
-import quire.model.budget.Work;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import quire.feature.tiering.object.ObjectReader;
 import quire.feature.tiering.object.Place;
 import quire.feature.tiering.object.ReadBack;
 import quire.model.WatchedFuture;
+import quire.model.budget.Work;
 import quire.model.codec.MalformedException;
 import quire.model.entry.BatchView;
 
@@ -152,7 +152,11 @@ final class ExtentPrefetch {
                 GETS_AT_ONCE,
                 service.worker(),
                 download -> butForAnOutage(
-                        download.range, service.budget().awaitTurn(Work.REWRITE, download.range.length()).thenCompose(_ -> download.range.download(loan)).thenAccept(bytes -> download.bytes = bytes)));
+                        download.range,
+                        service.budget()
+                                .awaitTurn(Work.REWRITE, download.range.length())
+                                .thenCompose(_ -> download.range.download(loan))
+                                .thenAccept(bytes -> download.bytes = bytes)));
     }
 
     private List<Download> planRound() {
