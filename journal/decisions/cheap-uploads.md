@@ -1,7 +1,7 @@
 # Cheap uploads
 <!-- index: Storage | one checksum that a trial shows the server to check, large writes, and the SDK's signer without its client -->
 
-This entry is of [a build that wasn't released](../experiments/speed-work-after-0.2.0.md).
+This entry is of [a build that wasn't released](../experiments/speed-work-after-0.2.0.md). Its checksum and its use of the signer came back in [objects off the heap](objects-off-the-heap.md).
 
 **Problem.** Nodes with two cores carried [a quarter as much with a bucket](../experiments/what-a-bucket-costs.md), and the fault campaign with a bucket starved on four cores in half its runs.
 There were two causes: what a byte cost, and what a request cost.

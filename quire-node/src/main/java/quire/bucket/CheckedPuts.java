@@ -1,5 +1,6 @@
 package quire.bucket;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_NOT_IMPLEMENTED;
 
@@ -33,7 +34,7 @@ final class CheckedPuts {
 
     private final S3Endpoint endpoint;
     private final AtomicLong putsSinceTrial = new AtomicLong(PUTS_PER_TRIAL);
-    private volatile boolean serverChecksCrc;
+    private final AtomicBoolean serverChecksCrc = new AtomicBoolean();
 
     CheckedPuts(S3Endpoint endpoint) {
         this.endpoint = endpoint;
@@ -41,13 +42,13 @@ final class CheckedPuts {
 
     /** @param key with its prefix */
     void put(String key, List<ByteBuffer> parts) {
-        boolean isTrial = !serverChecksCrc && isTrialDue(parts);
-        if (serverChecksCrc || (isTrial && isRefusedWithWrongCrc(key, parts))) {
+        boolean isTrusted = serverChecksCrc.get();
+        boolean isTrial = !isTrusted && isTrialDue(parts);
+        if (isTrusted || (isTrial && isRefusedWithWrongCrc(key, parts))) {
             boolean isConfirmed = isConfirmedWithCrc(key, parts);
-            if (isConfirmed != serverChecksCrc) {
+            if (serverChecksCrc.getAndSet(isConfirmed) != isConfirmed) {
                 LOG.info("Objects go to the bucket with {}", isConfirmed ? "CRC32C" : "MD5");
             }
-            serverChecksCrc = isConfirmed;
             if (isConfirmed) {
                 return;
             }

@@ -1,5 +1,6 @@
 package quire.bucket;
 
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -183,7 +184,7 @@ class BucketConnectionsTest {
             MemorySegment.ofBuffer(object).fill((byte) 1);
             hasFailed.complete(null);
 
-            byte[] sent = received.join();
+            byte[] sent = received.get(DEADLINE.toSeconds(), TimeUnit.SECONDS);
             assertThat(sent.length).isBetween(1, length - 1);
             assertThat(Arrays.mismatch(sent, new byte[sent.length])).isEqualTo(-1);
         }
