@@ -33,6 +33,7 @@ import quire.model.entry.BatchView;
  */
 final class ExtentPrefetch {
     private static final int GETS_AT_ONCE = 32;
+    private static final int LEAST_GETS_PER_ROUND = 4;
 
     private static final class Download {
         Place range;
@@ -74,7 +75,7 @@ final class ExtentPrefetch {
         this.service = service;
         this.isMissing = isMissing;
         this.mayFail = mayFail;
-        this.getBytes = new ReadBack(service).getBytes();
+        this.getBytes = Math.clamp(roundBytes() / LEAST_GETS_PER_ROUND, service.settings().blockBytes(), new ReadBack(service).getBytes());
         this.loan = new Loan(service.bucket(), service.buffers());
     }
 
