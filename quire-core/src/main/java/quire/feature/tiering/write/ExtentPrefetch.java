@@ -75,7 +75,8 @@ final class ExtentPrefetch {
         this.service = service;
         this.isMissing = isMissing;
         this.mayFail = mayFail;
-        this.getBytes = Math.clamp(roundBytes() / LEAST_GETS_PER_ROUND, service.settings().blockBytes(), new ReadBack(service).getBytes());
+        this.getBytes = Math.clamp(
+                roundBytes() / LEAST_GETS_PER_ROUND, service.settings().blockBytes(), new ReadBack(service).getBytes());
         this.loan = new Loan(service.bucket(), service.buffers());
     }
 
