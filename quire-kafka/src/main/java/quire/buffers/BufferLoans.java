@@ -28,7 +28,7 @@ public final class BufferLoans {
     private int sweeps;
     private boolean isSweepDue;
 
-    /** @param mostBytes of whole buffers, however little of them is lent. The newest alone may exceed it. */
+    /** @param mostBytes of whole buffers, however little of them is lent. */
     public BufferLoans(long mostBytes, Executor inASecond) {
         this.mostBytes = mostBytes;
         this.leastBytes = Math.min(USUAL_LEAST_BYTES, mostBytes / MOST_LOANS_OF_A_SMALL_LIMIT);
@@ -44,7 +44,7 @@ public final class BufferLoans {
         return new Lender() {
             @Override
             public boolean lends(int bytes) {
-                return bytes >= leastBytes;
+                return bytes >= leastBytes && buffer.capacity() <= mostBytes;
             }
 
             @Override
@@ -60,7 +60,7 @@ public final class BufferLoans {
             heldBytes += loan.buffer().retain().capacity();
         }
         loans.add(loan);
-        while (heldBytes > mostBytes && !isOf(loans.getFirst(), loan.buffer())) {
+        while (heldBytes > mostBytes) {
             endOldest();
         }
         collect();

@@ -72,7 +72,8 @@ class BufferLoansTest {
 
         assertThat(arrivals).map(Arrival::isHeld).containsExactly(false, false, true, true, true, true);
         arrivals.getFirst().assertOnTheHeap();
-        assertThat(new Arrival(2 * LIMIT).isHeld()).isTrue();
+        assertThat(new Arrival(LIMIT + 1).isHeld()).isFalse();
+        assertThat(new Arrival(LIMIT).isHeld()).isTrue();
         arrivals.forEach(Arrival::assertOnTheHeap);
     }
 

@@ -22,7 +22,7 @@ final class FrameBuffers {
 
     static final int KEPT_SECONDS = 10;
 
-    private static final long MOST_LENT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 128, 2 << 20, 32 << 20);
+    private static final long MOST_LENT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 64, 2 << 20, 32 << 20);
 
     final BufferLoans loans;
     private final EventLoop loop;

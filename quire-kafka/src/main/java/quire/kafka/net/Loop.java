@@ -89,7 +89,7 @@ public final class Loop implements ReadBarrier.Scheduler {
                 threads.side(),
                 clock);
         loans = BufferLoans.on(
-                eventLoop, config.limits().memoryBytes() / config.loops().count() / 4);
+                eventLoop, config.limits().memoryBytes() / config.loops().count() / 2);
         timers = new LongPollTimers(eventLoop, this::executeBulk, clock);
         eventLoop.scheduleWithFixedDelay(() -> execute(this::enforceDeadlines), 1, 1, TimeUnit.SECONDS);
     }
