@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.Headroom;
 import quire.model.Message;
 import quire.model.Ticks;
-import quire.model.budget.AmpleBudget;
 import quire.model.budget.BackgroundBudget;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.Entry;
@@ -39,6 +38,8 @@ class FullLinkTest {
     private final long[] flushedEnd = new long[3];
     private final List<JournalRequest> requests = new ArrayList<>();
     private final List<Integer> fullLinks = new ArrayList<>();
+    private long nowNanos;
+    private final BackgroundBudget budget = new BackgroundBudget(() -> nowNanos);
     private final JournalLeader leader = lead();
 
     @Test
@@ -76,6 +77,25 @@ class FullLinkTest {
                 .isEqualTo(!areBothFull);
     }
 
+    @Test
+    void whileQuietWritesAreLateAFollowerIsFedLittleOverTwiceWhatIsWrittenAndSoJoins() {
+        run(100, 0);
+
+        int ticks = 0;
+        for (; requests.isEmpty() && ticks < 1000; ticks++) {
+            budget.onQuietCommit(1_000_000);
+            budget.onQuietCommit(90_000_000);
+            for (int roundTrip = 0; roundTrip < 20; roundTrip++) {
+                leader.sendNews();
+                carry(BEHIND, BATCHES_A_TICK);
+            }
+            run(1, BATCHES_A_TICK);
+        }
+
+        // It lacked ten seconds of writes, and gains a little more than a second in each.
+        assertThat(ticks).isBetween(6 * Ticks.PER_SECOND, 10 * Ticks.PER_SECOND);
+    }
+
     private void run(int ticks, int batchesToTheThird) {
         for (int tick = 0; tick < ticks; tick++) {
             while (log.end() - log.committedEnd() < BATCHES_A_TICK) {
@@ -85,6 +105,8 @@ class FullLinkTest {
             carry(IN_SYNC, BATCHES_A_TICK);
             carry(BEHIND, batchesToTheThird);
             leader.tick();
+            nowNanos += Ticks.MILLIS * 1_000_000L;
+            budget.tick();
         }
     }
 
@@ -138,7 +160,7 @@ class FullLinkTest {
 
         @Override
         public BackgroundBudget background() {
-            return AmpleBudget.create();
+            return budget;
         }
 
         @Override
