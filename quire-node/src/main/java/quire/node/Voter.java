@@ -73,7 +73,7 @@ final class Voter implements Quorum.Listener {
                         settings.get(Settings.REPLICATION_WIDTH),
                         settings.get(Settings.GROUP_JOURNALS)),
                 settings.get(Settings.FAILURE_SILENCE_MS),
-                1000L * settings.get(Settings.REBUILD_GRACE_SECONDS),
+                1000L * settings.rebuildGraceSeconds(),
                 1000L * settings.get(Settings.CONTROLLER_REPLACE_SECONDS),
                 Build.THIS.oldest());
         controller.complete(new Controller(

@@ -20,8 +20,11 @@ import quire.protocol.CopyMessage.WantState;
 public final class CatchUp {
     private static final int PATIENCE_TICKS = 2 * Ticks.PER_SECOND;
 
-    /** How long an empty replica gives its leader to evict half of what the bucket has, so that it need not be copied. */
+    /** The least that an empty replica gives its leader to evict half of what the bucket has, so that it need not be copied. */
     private static final int EVICTION_TICKS = 2 * Ticks.PER_SECOND;
+
+    /** It gives a tick for so many bytes at stake. An eviction that never comes then adds a tenth to copying them at the default rate. */
+    private static final long EVICTABLE_BYTES_PER_TICK = (1000L << 20) / Ticks.PER_SECOND;
 
     private final LocalJournal journal;
     private final Network network;
@@ -38,7 +41,7 @@ public final class CatchUp {
     private boolean hasBegun;
     private int ticksUntilAsking;
     private int fruitlessTicks;
-    private int ticksLeftForEviction = EVICTION_TICKS;
+    private int ticksWaitedForEviction;
     private long evictableBytesAtWait = -1;
 
     public CatchUp(
@@ -80,9 +83,9 @@ public final class CatchUp {
             evictableBytesAtWait = evictableBytes;
         } else if (evictableBytes <= evictableBytesAtWait / 2) {
             evictableBytesAtWait = evictableBytes;
-            ticksLeftForEviction = EVICTION_TICKS;
+            ticksWaitedForEviction = 0;
         }
-        return ticksLeftForEviction > 0
+        return ticksWaitedForEviction < Math.max(EVICTION_TICKS, evictableBytes / EVICTABLE_BYTES_PER_TICK)
                 && journal.replica().committedEnd() == 0
                 && !journal.replicaSet().isShortOfCopies()
                 && evictableBytes > 0;
@@ -117,7 +120,7 @@ public final class CatchUp {
 
     public void tick() {
         ticksUntilAsking--;
-        ticksLeftForEviction--;
+        ticksWaitedForEviction++;
         puller.tick();
         if (++fruitlessTicks > 2 * PATIENCE_TICKS) {
             fruitlessTicks = 0;

@@ -179,7 +179,10 @@ public final class Settings {
             600,
             1,
             Integer.MAX_VALUE,
-            "How long a node may be down before its replicas are rebuilt on other nodes. Read by controllers."));
+            "How long a node may be down before its replicas are rebuilt on other nodes. With a bucket, which makes rebuilds cheap, the default is 180. Read by controllers."));
+
+    /** Longer than a reboot, since a rebuild costs the other replicas the messages that they have locally. */
+    private static final int GRACE_SECONDS_WITH_A_BUCKET = 180;
 
     public static final Setting<Integer> CONTROLLER_REPLACE_SECONDS = define(
             Setting.integer(
@@ -300,6 +303,12 @@ public final class Settings {
     @SuppressWarnings("unchecked") // Each value came from its own setting's parser.
     public <T> T get(Setting<T> setting) {
         return (T) values.getOrDefault(setting, setting.defaultValue());
+    }
+
+    public int rebuildGraceSeconds() {
+        return values.containsKey(REBUILD_GRACE_SECONDS) || get(BUCKET_NAME).isEmpty()
+                ? get(REBUILD_GRACE_SECONDS)
+                : GRACE_SECONDS_WITH_A_BUCKET;
     }
 
     /** @throws InputException naming the first setting that is unknown or invalid */

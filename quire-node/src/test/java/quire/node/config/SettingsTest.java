@@ -26,6 +26,14 @@ class SettingsTest {
     }
 
     @Test
+    void aBucketShortensTheGraceUnlessItIsGiven() {
+        Settings withBucket = Settings.DEFAULTS.with(Map.of("bucket.name", "quire"));
+        assertThat(Settings.DEFAULTS.rebuildGraceSeconds()).isEqualTo(600);
+        assertThat(withBucket.rebuildGraceSeconds()).isEqualTo(180);
+        assertThat(withBucket.with(Map.of("rebuild.grace.seconds", "600")).rebuildGraceSeconds()).isEqualTo(600);
+    }
+
+    @Test
     void aMistakeIsNamed() {
         assertThatThrownBy(() -> Settings.DEFAULTS.with(Map.of("jornals", "3"))).hasMessageContaining("'jornals'");
         assertThatThrownBy(() -> Settings.DEFAULTS.with(Map.of("journals", "-1")))
