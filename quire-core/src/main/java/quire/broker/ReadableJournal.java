@@ -141,6 +141,11 @@ public interface ReadableJournal extends Leadership {
         return false;
     }
 
+    /** Whether such reads are getting their batches on this node, so that one that waits is likely to be waiting for its turn. */
+    default boolean arePreparedReadsMoving() {
+        return false;
+    }
+
     /**
      * Has such a read done in the background. It goes on even if nobody waits for it any longer.
      *

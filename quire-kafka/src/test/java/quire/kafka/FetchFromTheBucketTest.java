@@ -9,6 +9,7 @@ import static quire.kafka.Requests.write;
 import static quire.kafka.TestServer.await;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -72,6 +73,17 @@ class FetchFromTheBucketTest {
                 .singleElement()
                 .hasFieldOrPropertyWithValue("errorCode", Errors.KAFKA_STORAGE_ERROR.code())
                 .hasFieldOrPropertyWithValue("highWatermark", 1L);
+    }
+
+    @Test
+    void aLongPollThatWaitsForItsTurnAtTheBucketGetsNoError() {
+        node.broker.arePreparedReadsMoving = true;
+        evict(0);
+        consumer.send(fetch(topic, 0).setMaxWaitMs(100).setMinBytes(1));
+        await("the fetch waits for the bucket", () -> download.getNumberOfDependents() > 0);
+        var _ = download.completeOnTimeout(true, 1200, TimeUnit.MILLISECONDS);
+
+        assertThat(values(consumer.receive(FetchResponseData.class))).containsExactly("old");
     }
 
     @Test

@@ -89,6 +89,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     final Set<Route> unfinishedMoves = ConcurrentHashMap.newKeySet();
     volatile long lastCreatorId;
     volatile boolean hasJustWoken;
+    volatile boolean arePreparedReadsMoving;
     /** Confirmed by another node, and still on its way here. */
     public volatile List<AdminCommand> learntAtSync = List.of();
 

@@ -185,6 +185,11 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
     }
 
     @Override
+    public boolean arePreparedReadsMoving() {
+        return broker.arePreparedReadsMoving;
+    }
+
+    @Override
     public @Nullable Runnable prepareRead(Topic topic, Route route, long offset, int maxBytes, Runnable onReady) {
         CompletableFuture<Boolean> download = requireNonNull(broker.log(route.pieceId()).download);
         if (download.isDone()) {

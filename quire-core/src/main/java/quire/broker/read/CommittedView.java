@@ -156,6 +156,11 @@ public abstract sealed class CommittedView implements ReadableJournal permits Le
     }
 
     @Override
+    public boolean arePreparedReadsMoving() {
+        return reads.arePreparedReadsMoving();
+    }
+
+    @Override
     public @Nullable Runnable prepareRead(Topic topic, Route route, long offset, int maxBytes, Runnable onReady) {
         return reads.prepare(topic.tenant(), route.pieceId(), offset, maxBytes, onReady);
     }

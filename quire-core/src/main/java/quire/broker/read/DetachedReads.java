@@ -28,6 +28,10 @@ import quire.partition.Partition;
  */
 public final class DetachedReads {
     private static final int MAX_READ_BYTES = 4 << 20;
+
+    /** While others wait for memory, so that more are under way and each has its turn sooner. */
+    private static final int CROWDED_READ_BYTES = 256 << 10;
+
     private static final int MIN_COST = 4 << 10;
     private static final int MAX_MARKS = 16_384;
 
@@ -79,6 +83,7 @@ public final class DetachedReads {
     private final FairQueue<Read> waiting = new FairQueue<>();
     private final SequencedSet<Position> unclaimed = new LinkedHashSet<>();
     private long tick;
+    private long movingUntilTick;
 
     /** @param maxBytes 0 on a node without a bucket */
     public DetachedReads(long maxBytes) {
@@ -88,6 +93,11 @@ public final class DetachedReads {
 
     boolean isOn() {
         return isOn;
+    }
+
+    /** Whether any read has brought batches in the last second. */
+    synchronized boolean areMoving() {
+        return tick < movingUntilTick;
     }
 
     /** See {@link LedJournal#prepareRead}. */
@@ -186,6 +196,7 @@ public final class DetachedReads {
         Read next = waiting.poll(tenant -> budget.hasRoom(tenant, 0));
         if (next != null) {
             next.hasStarted = true;
+            next.bytes = waiting.isEmpty() ? next.bytes : Math.min(next.bytes, CROWDED_READ_BYTES);
             budget.hold(next.tenant, next.cost());
         }
         return next;
@@ -193,6 +204,7 @@ public final class DetachedReads {
 
     private synchronized List<Runnable> finish(Read read, CompletableFuture<List<CommittedBatch>> result, int bytes) {
         budget.hold(read.tenant, bytes - read.bytes);
+        movingUntilTick = bytes > 0 ? tick + Ticks.PER_SECOND : movingUntilTick;
         read.bytes = bytes;
         read.result = result;
         read.wantedAtTick = tick;

@@ -81,6 +81,10 @@ public final class PartitionReads {
         return earlierPieceAt(pieceId, offset) != null || evicted.holds(replica, pieceId, offset);
     }
 
+    boolean arePreparedReadsMoving() {
+        return detached.areMoving();
+    }
+
     @Nullable
     Runnable prepare(String tenant, long pieceId, long offset, int maxBytes, Runnable onReady) {
         return replica.state().partition(pieceId) instanceof Partition held

@@ -24,6 +24,9 @@ final class ReadStream {
     /** A sparse piece needs a GET for each. */
     private static final int MAX_EXTENTS_AHEAD = 32;
 
+    /** With a smaller share than this, a stream downloads only while its consumer waits. */
+    private static final int LEAST_EXTENTS_AHEAD = 2;
+
     /**
      * What all streams share.
      *
@@ -53,15 +56,19 @@ final class ReadStream {
         return offset;
     }
 
-    /** Completes once {@link #take} has a batch to give. */
-    CompletableFuture<?> prepare(int maxBytes) {
+    /**
+     * Completes once {@link #take} has a batch to give.
+     *
+     * @param readers how many are waiting for the bucket, with this one
+     */
+    CompletableFuture<?> prepare(int maxBytes, int readers) {
         if (!ahead.isEmpty()) {
             return ahead.element().batches();
         }
         if (!planning.isDone()) {
-            return planning.thenCompose(_ -> prepare(maxBytes));
+            return planning.thenCompose(_ -> prepare(maxBytes, readers));
         }
-        planning = plan(Math.min(Math.max(maxBytes, windowBytes()), supplies.maxWindowBytes()), true);
+        planning = plan(Math.min(Math.max(maxBytes, windowBytes()), supplies.maxWindowBytes()), Math.max(1, extentsEach(readers)), true);
         return planning.thenCompose(_ -> ahead.isEmpty()
                 ? failedFuture(piece.unlisted(offset))
                 : ahead.element().batches());
@@ -94,13 +101,21 @@ final class ReadStream {
                 && (ahead.size() != 1 || supplies.budget().hasRoom(piece.tenant(), 0));
     }
 
-    void readAhead() {
+    /** A crowd shares the node's requests, so that each reader gets its first records before any gets its later ones. */
+    private static int extentsEach(int readers) {
+        return Math.min(MAX_EXTENTS_AHEAD, Downloads.MAX_REQUESTS / Math.max(1, readers));
+    }
+
+    /** @param readers how many others are waiting for the bucket */
+    void readAhead(int readers) {
+        int extents = extentsEach(readers);
         long window = windowBytes();
         if (planning.isDone()
                 && plannedEnd < piece.localStart()
                 && window - heldBytes >= Math.min(supplies.refillBytes(), window / 2)
-                && objectsUnderWay() <= MAX_EXTENTS_AHEAD / 2) {
-            planning = plan(window, false);
+                && extents >= LEAST_EXTENTS_AHEAD
+                && objectsUnderWay() <= extents / 2) {
+            planning = plan(window, extents - objectsUnderWay(), false);
         }
     }
 
@@ -116,10 +131,10 @@ final class ReadStream {
                 .count();
     }
 
-    private CompletableFuture<Void> plan(long window, boolean isAwaited) {
+    private CompletableFuture<Void> plan(long window, int mostExtents, boolean isAwaited) {
         long from = plannedEnd;
         return supplies.lookups()
-                .extents(piece, span -> span.endOffset() > from, MAX_EXTENTS_AHEAD - objectsUnderWay())
+                .extents(piece, span -> span.endOffset() > from, mostExtents)
                 .thenCompose(extents -> {
                     // The tables are asked for side by side, and a window early, so that no refill waits for one.
                     CompletableFuture<Void> planned = completedFuture(null);

@@ -24,6 +24,7 @@ final class ReadStreams {
     private final LinkedHashMap<Position, Resting> resting = new LinkedHashMap<>();
 
     private long tick;
+    private int waitingReaders;
 
     ReadStreams(ReadStream.Supplies supplies) {
         this.supplies = supplies;
@@ -34,7 +35,8 @@ final class ReadStreams {
             TieredPiece piece, long offset, int maxBytes, BooleanSupplier isWanted) {
         Resting earlier = resting.remove(new Position(piece, offset));
         ReadStream stream = earlier == null ? new ReadStream(piece, offset, supplies) : earlier.stream();
-        return stream.prepare(maxBytes)
+        return stream.prepare(maxBytes, ++waitingReaders)
+                .whenComplete((_, _) -> waitingReaders--)
                 .thenApply(_ -> {
                     List<CommittedBatch> batches = isWanted.getAsBoolean() ? stream.take(maxBytes) : List.of();
                     rest(piece, stream);
@@ -53,7 +55,7 @@ final class ReadStreams {
             stream.close();
             return;
         }
-        stream.readAhead();
+        stream.readAhead(waitingReaders);
         if (resting.size() > MAX_STREAMS) {
             resting.pollFirstEntry().getValue().stream().close();
         }

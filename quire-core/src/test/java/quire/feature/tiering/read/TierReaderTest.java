@@ -301,6 +301,26 @@ class TierReaderTest {
                 .isEqualTo(2);
     }
 
+    /** 100 rounds of 30 ms are 3 s. */
+    @Test
+    void eachOfThousandsOfSparsePartitionsGetsItsFirstBatchBeforeOthersGetTheirLast() {
+        int pieces = 3000;
+        var roomy = new TieredJournal(1 << 20, 128 << 20);
+        for (int object = 0; object < 20; object++) {
+            LongStream.range(0, pieces).forEach(id -> roomy.write(id, 1, 100, 1, 0));
+            roomy.uploadAndEvict();
+        }
+        roomy.writeRun(MapRunWriter.FAN_OUT);
+
+        var reads = LongStream.range(0, pieces)
+                .mapToObj(id -> roomy.read("tenant" + id % 100, id, 0, 1 << 20))
+                .toList();
+
+        assertThat(roomy.runUntilDone(CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))))
+                .isLessThan(100);
+        assertThat(reads).allSatisfy(read -> assertThat(read.join()).isNotEmpty());
+    }
+
     /** With blocks of 1 MiB and 50 ms for a round, fifteen blocks a round are 300 MB/s. */
     @ParameterizedTest
     @ValueSource(ints = {3, 32})

@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import quire.broker.ReadableJournal;
 import quire.kafka.cluster.Location;
 
 /** One fetch's partitions whose records are on their way from the bucket. Each is looked at again when they have come. */
@@ -19,6 +21,8 @@ final class BucketWaits {
     /** What ends each wait. */
     private final Map<FetchCursor, Runnable> waits = new LinkedHashMap<>();
 
+    private @Nullable ReadableJournal anyJournal;
+
     BucketWaits(Executor loop) {
         this.loop = loop;
     }
@@ -30,6 +34,7 @@ final class BucketWaits {
             return false;
         }
         prepared.add(cursor);
+        anyJournal = at.journal();
         Runnable endWait = at.journal()
                 .prepareRead(
                         at.topic(), at.route(), result.readOffset, maxBytes, () -> loop.execute(() -> wake(cursor)));
@@ -52,6 +57,10 @@ final class BucketWaits {
                 result.error = Errors.KAFKA_STORAGE_ERROR;
             }
         }
+    }
+
+    boolean isLineMoving() {
+        return anyJournal != null && anyJournal.arePreparedReadsMoving();
     }
 
     boolean isWaiting() {

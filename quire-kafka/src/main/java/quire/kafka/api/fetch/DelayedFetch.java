@@ -35,6 +35,9 @@ final class DelayedFetch implements Runnable {
     /** A fetch that has nothing else waits this long for the bucket, even if it may not wait for new messages. */
     private static final int BUCKET_WAIT_MILLIS = 500;
 
+    /** A long poll waits so many times as long while other reads get their turns. An error would send its client for new metadata. */
+    private static final int MAX_BUCKET_WAITS = 10;
+
     /** A fetch waits for a debt for its usual wait, or for so long if that is more. Its client's timeout allows for no more. */
     private static final int DEBT_MILLIS = 1000;
 
@@ -72,6 +75,7 @@ final class DelayedFetch implements Runnable {
     private LongPollTimers.@Nullable Alarm earlyDeadline;
 
     private LongPollTimers.@Nullable Alarm bucketDeadline;
+    private int bucketWaits;
     private boolean hasWaitedForBucket;
 
     /** Most polls end with nothing to look at, and never need one. */
@@ -220,7 +224,7 @@ final class DelayedFetch implements Runnable {
         } else if (records.isStarved() && !due) {
             waitForMemory(records.lackingMemory());
         } else if (records.awaitsOnlyTheBucket() && !hasWaitedForBucket && !hurried && !response.results.refusesAny()) {
-            waitForBucket();
+            waitForBucket(records);
         } else if ((due || immediate || records.sizeBytes() >= minBytes || records.shouldNotWait())
                 && !response.awaitsOnlyAMoveOnThisNode()) {
             confirmAndAnswer(response);
@@ -256,10 +260,11 @@ final class DelayedFetch implements Runnable {
         }
     }
 
-    private void waitForBucket() {
+    private void waitForBucket(FetchRecordCollector records) {
         if (bucketDeadline == null) {
             bucketDeadline = new LongPollTimers.Alarm(() -> {
-                hasWaitedForBucket = true;
+                bucketDeadline = null;
+                hasWaitedForBucket = immediate || ++bucketWaits == MAX_BUCKET_WAITS || !records.isLineForTheBucketMoving();
                 wake();
             });
             loop.timers().set(bucketDeadline, BUCKET_WAIT_MILLIS);

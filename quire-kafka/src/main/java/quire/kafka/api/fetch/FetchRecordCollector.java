@@ -103,6 +103,10 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
         return bucketWaits != null && bucketWaits.isWaiting() && sizeBytes == 0 && !usedDisk;
     }
 
+    boolean isLineForTheBucketMoving() {
+        return bucketWaits != null && bucketWaits.isLineMoving();
+    }
+
     /** The reply is about to go. Downloads go on, for the next fetch. */
     void giveUpOnTheBucket() {
         if (bucketWaits != null && sizeBytes == 0) {
