@@ -62,6 +62,7 @@ public final class JournalLeader {
         Entry entry = new Entry(log.end(), inSync.row().epoch(), clock.nowMillis(), payload);
         log.append(entry);
         node.background().noteGrowth(Work.UPLOAD, payload.sizeBytes());
+        node.background().noteGrowth(Work.PROOF, payload.sizeBytes());
         for (FollowerFeed feed : feeds.values()) {
             feed.onAppended(payload.sizeBytes());
         }

@@ -10,6 +10,8 @@ public enum Work {
     BACKLOG(32, 2),
     /** Every PUT. They are a steady part of the load, so they need no slow start. */
     UPLOAD(16, 64),
+    /** Reading uploads back, which evictions and backups wait for. */
+    PROOF(16, 64),
     /** Reads of the bucket's objects for rewriting them. */
     REWRITE(8, 16),
     /** Reads of the bucket's objects only for checking them. */

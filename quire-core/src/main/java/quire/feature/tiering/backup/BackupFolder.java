@@ -3,11 +3,13 @@ package quire.feature.tiering.backup;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import quire.feature.tiering.bucket.BucketService;
@@ -75,14 +77,19 @@ public final class BackupFolder {
 
     /** Completes once it has been read back. */
     CompletableFuture<BackupName> write(BackupName name, Consumer<ByteWriter> contents) {
+        return write(name, contents, (key, plain) -> BackupCipher.seal(key, plain, secret));
+    }
+
+    /** The same for a manifest, from cluster version 3. */
+    CompletableFuture<BackupName> writeDeflated(BackupName name, Consumer<ByteWriter> contents) {
+        return write(name, contents, BackupCipher::sealDeflated);
+    }
+
+    private CompletableFuture<BackupName> write(
+            BackupName name, Consumer<ByteWriter> contents, BiFunction<String, byte[], ByteBuffer> seal) {
         String key = folder + name.text();
         return WatchedFuture.supplyAsync(
-                        () -> BackupCipher.seal(
-                                key,
-                                new ByteWriter()
-                                        .struct(contents, Consumer::accept)
-                                        .toArray(),
-                                secret),
+                        () -> seal.apply(key, new ByteWriter().struct(contents, Consumer::accept).toArray()),
                         service.worker())
                 .thenCompose(bytes -> {
                     BackupName written = name.withSize(bytes.remaining());

@@ -166,6 +166,10 @@ public final class BackupPart implements JournalPart {
         return ofJournal == null ? 0 : ofJournal.oldestKeptPosition();
     }
 
+    long savedPosition() {
+        return ofJournal == null ? 0 : ofJournal.savedPosition();
+    }
+
     Stream<BackupRhythm> rhythms() {
         return Stream.concat(
                 Stream.ofNullable(ofJournal).map(JournalBackups::rhythm),

@@ -130,6 +130,11 @@ final class JournalBackups {
         return pruner.oldestKeptPosition();
     }
 
+    /** That of this leader's latest backup, or -1. */
+    long savedPosition() {
+        return savedPosition;
+    }
+
     /** A bucket that fails holds up no cleaning. */
     boolean holdsCleaningOf(long partitionId) {
         return lateCopies.holdsCleaningOf(partitionId)
@@ -214,7 +219,7 @@ final class JournalBackups {
         Set<ObjectName> unseen = previous.namesInUse();
         return unseen.isEmpty()
                 ? completedFuture(null)
-                : SavedObjects.removePresent(unseen, _ -> bucket.bucket())
+                : SavedObjects.removePresent(unseen, _ -> bucket.bucket(), bucket.worker())
                         .thenRunAsync(() -> copyAgain(unseen), node.engine());
     }
 
@@ -332,7 +337,7 @@ final class JournalBackups {
                                         node.cluster().restoration().sources())),
                         bucket.worker())
                 .thenCompose(manifest -> proven.thenComposeAsync(
-                                _ -> folder.write(name, manifest::write), bucket.worker())
+                                _ -> node.cluster().versions().allows(3) ? folder.writeDeflated(name, manifest::write) : folder.write(name, manifest::write), bucket.worker())
                         .thenApply(written -> new BackupFolder.Found<>(written, manifest.legacy())))
                 .whenCompleteAsync(
                         (written, _) -> {

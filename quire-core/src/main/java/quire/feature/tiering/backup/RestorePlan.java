@@ -14,7 +14,7 @@ import quire.model.metadata.JournalKind;
  * What a restore from one cluster's backups would give. {@link RestorePlanner} makes it.
  *
  * @param manifests by journal. One without a backup has none.
- * @param lostExtents by journal, what its tables and groups' shards must do without
+ * @param lostExtents by journal, what its tables and groups' shards must do without, and what has expired since
  * @param asOfMillis no backup in it has a later wall time
  * @param completeMillis every message that was acknowledged before this wall time would be there, but for what is {@link #missing}
  * @param isTimeInDoubt whether that time rests on clocks that nothing has checked, so that it may not be stated

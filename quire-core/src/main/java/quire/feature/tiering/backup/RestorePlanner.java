@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import quire.feature.tiering.backup.BackupFolder.Found;
@@ -247,9 +248,14 @@ final class RestorePlanner {
         return backupsOf(journal)
                 .thenCompose(listed -> folder.readAny(eligible(listed), Manifest::read)
                         .thenCompose(
-                                chosen -> chosen.map(found -> objects.lossesOf(found.contents(), topics::holdsState))
+                                chosen -> chosen.map(found -> objects.lossesOf(found.contents(), topics::holdsState, hasExpiredSince(found.name(), listed.getFirst())))
                                         .orElse(completedFuture(SavedObjects.Losses.none()))
                                         .thenApply(lost -> new Checked(listed, chosen, lost))));
+    }
+
+    /** Only the latest backup holds objects whose messages have all expired. So they go only once there is one from after that. */
+    private Predicate<Extent> hasExpiredSince(BackupName chosen, BackupName latest) {
+        return extent -> !chosen.equals(latest) && topics.hasExpired(extent, latest.steadyMillis());
     }
 
     private void add(Checked checked, int journal) {
@@ -268,7 +274,7 @@ final class RestorePlanner {
         } else {
             addUnsaved(journal, "has no backup from after its first uploads");
         }
-        lostExtents.put(journal, checked.lost.readBack());
+        lostExtents.put(journal, checked.lost.leftOut());
         checked.lost
                 .examples()
                 .forEach((number, object) ->

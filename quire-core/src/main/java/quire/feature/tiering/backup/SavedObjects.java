@@ -4,6 +4,8 @@ import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.function.BinaryOperator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,10 +14,13 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import quire.feature.tiering.bucket.AtOnce;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
@@ -37,6 +42,7 @@ import quire.spi.Bucket;
  */
 record SavedObjects(BucketService service, Bucket place, List<Restoration.Source> sources) {
     private static final int PAGE_ROWS = 4096;
+    private static final int QUESTIONS_AT_ONCE = 8;
 
     private Bucket holderOf(ObjectName object) {
         return sources.stream()
@@ -73,10 +79,20 @@ record SavedObjects(BucketService service, Bucket place, List<Restoration.Source
      *
      * @param examples by topic number, an object that held some of its messages
      * @param readBack all such extents of the pieces that were read back
+     * @param expired the last of each piece's extents that are gone since they have expired, which is no loss
      */
-    record Losses(SortedMap<Long, ObjectName> examples, List<Extent> readBack) {
+    record Losses(SortedMap<Long, ObjectName> examples, List<Extent> readBack, Map<PieceKey, Extent> expired) {
         static Losses none() {
-            return new Losses(new TreeMap<>(), new ArrayList<>());
+            return new Losses(new TreeMap<>(), new ArrayList<>(), new TreeMap<>());
+        }
+
+        /** What the restored pieces must do without. All that lies before an expired extent goes with it. */
+        List<Extent> leftOut() {
+            return Stream.concat(readBack.stream(), expired.values().stream().map(Losses::fromTheBeginning)).toList();
+        }
+
+        private static Extent fromTheBeginning(Extent last) {
+            return new Extent(last.piece(), Extent.before(last.piece()).span().through(last.span()), last.place(), 0);
         }
 
         private void add(Extent extent, boolean isReadBack) {
@@ -88,8 +104,11 @@ record SavedObjects(BucketService service, Bucket place, List<Restoration.Source
         }
     }
 
-    /** @param isReadBack tells by its id whether every byte of a piece is checked. The others' objects need only exist. */
-    CompletableFuture<Losses> lossesOf(Manifest manifest, LongPredicate isReadBack) {
+    /**
+     * @param isReadBack tells by its id whether every byte of a piece is checked. The others' objects need only exist.
+     * @param hasExpired tells the extents whose objects may rightly be gone
+     */
+    CompletableFuture<Losses> lossesOf(Manifest manifest, LongPredicate isReadBack, Predicate<Extent> hasExpired) {
         Map<PieceKey, SavedPiece> pieces = Manifest.byKey(manifest.pieces());
         Predicate<Extent> isNeeded = extent -> pieces.get(extent.piece()) instanceof SavedPiece piece
                 && extent.span().endOffset() > piece.extent().startOffset()
@@ -106,13 +125,17 @@ record SavedObjects(BucketService service, Bucket place, List<Restoration.Source
                         }
                     }
                 })
-                .thenCompose(_ -> removePresent(unseen, this::holderOf))
+                .thenCompose(_ -> removePresent(unseen, this::holderOf, service.worker()))
                 .thenCompose(_ -> unseen.isEmpty()
                         ? completedFuture(null)
                         : forEachExtent(manifest, extent -> {
-                            if (unseen.contains(extent.place().object()) && isNeeded.test(extent)) {
-                                losses.add(
-                                        extent, isReadBack.test(extent.piece().pieceId()));
+                            if (!unseen.contains(extent.place().object()) || !isNeeded.test(extent)) {
+                                return;
+                            }
+                            if (hasExpired.test(extent)) {
+                                losses.expired.merge(extent.piece(), extent, BinaryOperator.maxBy(Extent.ORDER));
+                            } else {
+                                losses.add(extent, isReadBack.test(extent.piece().pieceId()));
                             }
                         }))
                 .thenCompose(_ -> {
@@ -145,7 +168,7 @@ record SavedObjects(BucketService service, Bucket place, List<Restoration.Source
     }
 
     /** A listing may leave some out, so those are asked for by name. */
-    static CompletableFuture<Void> removePresent(Set<ObjectName> objects, Function<ObjectName, Bucket> holders) {
+    static CompletableFuture<Void> removePresent(Set<ObjectName> objects, Function<ObjectName, Bucket> holders, Executor worker) {
         Map<String, Bucket> folders = new TreeMap<>();
         objects.forEach(object -> folders.computeIfAbsent(
                 ObjectName.folder(object.clusterId(), object.journal()), _ -> holders.apply(object)));
@@ -155,15 +178,15 @@ record SavedObjects(BucketService service, Bucket place, List<Restoration.Source
                     .thenAccept(all ->
                             all.forEach(each -> ObjectName.parse(each.key()).ifPresent(objects::remove)));
         }
-        return listed.thenCompose(_ -> {
-            CompletableFuture<Void> asked = completedFuture(null);
-            for (ObjectName object : List.copyOf(objects)) {
-                asked = asked.thenCompose(_ -> holders.apply(object).get(object.key(), 0, 1))
-                        .thenRun(() -> objects.remove(object))
+        Set<ObjectName> unlisted = Collections.synchronizedSet(objects);
+        return listed.thenCompose(_ -> AtOnce.forEach(
+                List.copyOf(objects),
+                QUESTIONS_AT_ONCE,
+                worker,
+                object -> holders.apply(object)
+                        .get(object.key(), 0, 1)
+                        .thenRun(() -> unlisted.remove(object))
                         .exceptionallyCompose(failure ->
-                                Failures.confirmsAbsence(failure) ? completedFuture(null) : failedFuture(failure));
-            }
-            return asked;
-        });
+                                Failures.confirmsAbsence(failure) ? completedFuture(null) : failedFuture(failure))));
     }
 }

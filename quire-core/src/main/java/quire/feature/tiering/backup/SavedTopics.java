@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quire.feature.tiering.object.Extent;
 import quire.model.PieceIds;
 import quire.model.metadata.Tenants;
 import quire.model.metadata.Topic;
@@ -71,6 +72,14 @@ final class SavedTopics {
                 && (PieceIds.isCopy(pieceId)
                         || kept.compacts()
                         || kept.topic().name().equals(Topic.GROUPS));
+    }
+
+    /** By the newest backup's settings, at that time of its journal. Any thread may ask. */
+    boolean hasExpired(Extent extent, long nowMillis) {
+        long pieceId = extent.piece().pieceId();
+        return !holdsState(pieceId)
+                && atLast(Topic.numberOf(pieceId)) instanceof Kept kept
+                && nowMillis - extent.span().lastMillis() >= kept.millis;
     }
 
     /** The numbers of those that an earlier backup has, and the newest lacks. */

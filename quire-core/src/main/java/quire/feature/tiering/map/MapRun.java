@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.object.Place;
@@ -52,6 +53,23 @@ public record MapRun(Place root) {
             return order > 0 || (order == 0 && entry.span().endOffset() > afterEndOffset) ? Step.TAKE : Step.SKIP;
         };
         return new Walk(place -> MapNode.read(bucket, place), verdict, most).from(root);
+    }
+
+    /** The extents of one leaf, which is drawn at random. */
+    public CompletableFuture<List<Extent>> anyLeaf(ByteRanges bucket, RandomGenerator random) {
+        return anyLeaf(bucket, root, Integer.MAX_VALUE, random);
+    }
+
+    private static CompletableFuture<List<Extent>> anyLeaf(ByteRanges bucket, Place place, int levelAbove, RandomGenerator random) {
+        return MapNode.read(bucket, place).thenCompose(node -> {
+            if (node.level() >= levelAbove) {
+                throw place.damaged("is a node of level " + node.level() + " under one of " + levelAbove);
+            }
+            List<Extent> entries = node.entries();
+            return node.level() == 0 || entries.isEmpty()
+                    ? completedFuture(entries)
+                    : anyLeaf(bucket, entries.get(random.nextInt(entries.size())).place(), node.level(), random);
+        });
     }
 
     private enum Step {

@@ -80,9 +80,18 @@ public record ReadBack(BucketService service, Bucket bucket) {
     }
 
     public CompletableFuture<Void> lastBlockOf(Extent extent) {
+        return blockOf(extent, extent.span().endOffset() - 1);
+    }
+
+    /** The one that holds the offset. */
+    public CompletableFuture<Void> blockOf(Extent extent, long offset) {
         return service.checked(bucket, from -> {
             var reader = new ObjectReader(from);
-            return reader.blocks(extent).thenCompose(blocks -> reader.checkAdjacent(List.of(blocks.getLast())));
+            return reader.blocks(extent)
+                    .thenCompose(blocks -> reader.checkAdjacent(blocks.stream()
+                            .dropWhile(block -> block.span().endOffset() <= offset)
+                            .limit(1)
+                            .toList()));
         });
     }
 

@@ -37,9 +37,17 @@ public record Retirements(long deletedEnd, List<Stretch> waiting) {
         }
     }
 
-    /** An object's row in the map. */
-    public static Extent row(long number, ObjectName object) {
-        return new Extent(PIECE, new Span(number, number + 1, 0, 0, 0, 0, 0, 0, 0), new Place(object, 0, 0), 0);
+    /**
+     * An object's row in the map.
+     *
+     * @param hasExpired whether age has removed all its messages, so that older backups don't hold it. That takes the timestamp's place.
+     */
+    public static Extent row(long number, ObjectName object, boolean hasExpired) {
+        return new Extent(PIECE, new Span(number, number + 1, 0, 0, 0, 0, 0, 0, hasExpired ? 1 : 0), new Place(object, 0, 0), 0);
+    }
+
+    public static boolean hasExpired(Extent row) {
+        return row.span().maxTimestamp() == 1;
     }
 
     /** The number that the next will have. */

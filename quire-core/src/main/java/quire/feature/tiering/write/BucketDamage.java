@@ -27,6 +27,10 @@ final class BucketDamage {
     private final Set<ObjectName> toUploadAgain = new LinkedHashSet<>();
 
     private Set<ObjectName> unreadable = Set.of();
+
+    /** Unreadable ones that the latest samples have met again. A thorough pass forgets the others. */
+    private final Set<ObjectName> stillDamaged = new LinkedHashSet<>();
+
     private int mapFailures;
     private long unfoundOffsets;
     private Set<ObjectName> lastListed = Set.of();
@@ -41,6 +45,22 @@ final class BucketDamage {
         if (toUploadAgain.add(object) && !unreadable.contains(object)) {
             LOG.warn("The bucket has lost or damaged {}. What is still on the disks of it is uploaded again.", object);
         }
+    }
+
+    /** @param damaged all that a round of samples has found. What a pass couldn't mend stays reported, without another pass. */
+    void onSampled(Set<ObjectName> damaged) {
+        stillDamaged.retainAll(damaged);
+        for (ObjectName object : damaged) {
+            if (unreadable.contains(object)) {
+                stillDamaged.add(object);
+            } else {
+                onCheckFailed(object);
+            }
+        }
+    }
+
+    boolean hasSampledDamage() {
+        return !stillDamaged.isEmpty();
     }
 
     /** Returns whether it is given up as lost. */
@@ -102,9 +122,11 @@ final class BucketDamage {
         if (isMapLost()) {
             warnings.add("can't use journal %d's map of the bucket: %s".formatted(journal, mapTrouble));
         }
-        if (!unreadable.isEmpty()) {
+        Set<ObjectName> damaged = new LinkedHashSet<>(unreadable);
+        damaged.addAll(stillDamaged);
+        if (!damaged.isEmpty()) {
             warnings.add("finds %d of journal %d's objects lost or damaged in the bucket, such as %s"
-                    .formatted(unreadable.size(), journal, unreadable.iterator().next()));
+                    .formatted(damaged.size(), journal, damaged.iterator().next()));
         }
         return warnings;
     }

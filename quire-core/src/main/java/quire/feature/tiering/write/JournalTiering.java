@@ -28,7 +28,7 @@ final class JournalTiering implements JournalPart {
             Uploader uploader,
             Prover prover,
             Evictor evictor,
-            MapUpkeep upkeep,
+            MapUpkeep upkeep, Sampler sampler,
             BucketDamage damage) {}
 
     private final UploadService service;
@@ -111,7 +111,7 @@ final class JournalTiering implements JournalPart {
                     new Uploader(term, backlog),
                     new Prover(term, damage),
                     new Evictor(term, damage),
-                    new MapUpkeep(term, damage),
+                    new MapUpkeep(term, damage), new Sampler(term, damage),
                     damage);
         }
     }
@@ -124,6 +124,7 @@ final class JournalTiering implements JournalPart {
         if (service.bucket.mayWrite()) {
             led.uploader.tick(led.evictor.isSpaceShort());
             led.prover.tick();
+            led.sampler.tick();
             led.upkeep.tick(led.evictor.isRunning());
         }
         // A new map is made to fit the local starts, so they must stand still meanwhile.

@@ -19,6 +19,7 @@ import quire.feature.tiering.state.TierEntry;
 import quire.feature.tiering.state.Tiers;
 import quire.model.Ticks;
 import quire.model.WatchedFuture;
+import quire.model.budget.Work;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
 import quire.model.metadata.Restoration;
@@ -40,6 +41,7 @@ final class LeaderTerm {
     final Timetable times;
     final Executor engine;
     final int epoch;
+    final long sinceMillis;
 
     /** A leader never jumps to a copied one. */
     final JournalState state;
@@ -63,6 +65,7 @@ final class LeaderTerm {
         this.engine = service.node.engine();
         this.state = journal.replica().state();
         this.epoch = state.epoch();
+        this.sinceMillis = journal.nowMillis();
         this.epochId = state.epochId(epoch);
     }
 
@@ -159,6 +162,13 @@ final class LeaderTerm {
                         done.complete(null);
                     }
                 });
+    }
+
+    /** Completes on the bucket's worker once the node's budget has room for so many bytes. Any thread may call it. */
+    CompletableFuture<Void> inTurn(Work work, long bytes) {
+        var turn = new WatchedFuture<Void>();
+        bucket.budget().inTurn(work, bytes, () -> turn.complete(null));
+        return turn.thenRunAsync(this::requireLeading, bucket.worker());
     }
 
     /** One after the other, as in {@link #repeat}. */

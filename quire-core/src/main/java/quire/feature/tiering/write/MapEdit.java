@@ -1,6 +1,7 @@
 package quire.feature.tiering.write;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -28,6 +29,7 @@ final class MapEdit {
     private final LeaderTerm term;
     private final RunUploads out;
     private final Set<ObjectName> retired = new LinkedHashSet<>();
+    private final Set<ObjectName> expired = new HashSet<>();
     private final NavigableSet<Extent> added = new TreeSet<>(Extent.ORDER);
     private final ArrayDeque<Extent> unwritten = new ArrayDeque<>();
     private long addedBytes;
@@ -41,8 +43,11 @@ final class MapEdit {
     }
 
     /** Its extents leave the map. Those that are retained must have been {@linkplain #replaceWith replaced}. */
-    void retire(ObjectName object) {
+    void retire(ObjectName object, boolean hasExpired) {
         retired.add(object);
+        if (hasExpired) {
+            expired.add(object);
+        }
     }
 
     /** It takes the place of all the extents that it overlaps. */
@@ -73,10 +78,10 @@ final class MapEdit {
 
     private CompletableFuture<Void> write(int keptRuns, PassMarks marks) {
         List<Run> replaced = map.runs().subList(keptRuns, map.runs().size());
-        replaced.forEach(run -> retire(run.object()));
+        replaced.forEach(run -> retire(run.object(), false));
         long number = retirements.end();
         for (ObjectName object : retired) {
-            unwritten.add(Retirements.row(number++, object));
+            unwritten.add(Retirements.row(number++, object, expired.contains(object)));
         }
         long retiredEnd = number;
         unwritten.addAll(added);

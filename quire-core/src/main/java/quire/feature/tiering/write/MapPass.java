@@ -35,6 +35,11 @@ final class MapPass {
 
     private final LeaderTerm term;
     private final MapEdit edit;
+    private final RetentionClasses classes;
+
+    /** A restore by an earlier release would take an expired object that is gone for a lost one. */
+    private final boolean tellsExpiry;
+
     private final boolean isThorough;
     private final boolean merges;
     private final long beganMillis;
@@ -58,6 +63,8 @@ final class MapPass {
     MapPass(LeaderTerm term, PassMarks marks, boolean isThorough, Set<ObjectName> lost, Set<ObjectName> unreadable) {
         this.term = term;
         this.edit = new MapEdit(term);
+        this.classes = new RetentionClasses(term.service.node.cluster().catalog(), term.bucket.settings());
+        this.tellsExpiry = term.service.node.cluster().versions().allows(3);
         this.marks = marks;
         this.isThorough = isThorough;
         this.merges = isThorough && term.journal.row().kind() != JournalKind.HOT;
@@ -69,12 +76,11 @@ final class MapPass {
     }
 
     CompletableFuture<Result> run() {
-        var classes = new RetentionClasses(term.service.node.cluster().catalog(), term.bucket.settings());
         return WatchedFuture.supplyAsync(() -> new MapGaps(term), term.bucket.worker())
                 .thenCompose(gaps -> new MapScan(term, edit.map.runs(), edit.map.recent())
                         .forEach(extent -> {
                             gaps.onListed(extent);
-                            count(extent, classes);
+                            count(extent);
                         })
                         .thenRun(gaps::requireNone))
                 .thenCompose(
@@ -84,9 +90,11 @@ final class MapPass {
                 .thenApply(_ -> new Result(marks, isCutShort));
     }
 
-    private void count(Extent extent, RetentionClasses classes) {
+    private void count(Extent extent) {
         if (!extent.piece().equals(Retirements.PIECE)) {
-            uses.computeIfAbsent(extent.place().object(), ObjectUse::new).count(extent, term.state, classes);
+            ObjectUse use = uses.computeIfAbsent(extent.place().object(), ObjectUse::new);
+            use.count(extent, term.state, classes);
+            use.hasExpired = use.hasExpired && use.isDead() && term.service.retentions.hasExpired(extent, classes, beganMillis, beganMillis - term.sinceMillis);
         } else if (extent.span().endOffset() > edit.retirements.deletedEnd()) {
             otherwiseKnown.add(extent.place().object());
         }
@@ -112,7 +120,7 @@ final class MapPass {
                     return completedFuture(null);
                 })
                 .thenRunAsync(
-                        () -> strangers.stream().filter(this::canNeverCount).forEach(edit::retire), term.engine)
+                        () -> strangers.stream().filter(this::canNeverCount).forEach(orphan -> edit.retire(orphan, false)), term.engine)
                 .thenCompose(_ -> term.forEach(
                         unlisted.stream().limit(RewritePlan.MAX_OBJECTS).toList(), this::noteIfLost));
     }
@@ -182,13 +190,13 @@ final class MapPass {
 
     private CompletableFuture<Void> rewrite(Set<ObjectUse> chosen) {
         Map<Integer, List<ObjectUse>> byClass =
-                chosen.stream().collect(Collectors.groupingBy(use -> RetentionClasses.ofRetention(use.keptMillis)));
+                chosen.stream().collect(Collectors.groupingBy(use -> classes.ofRetention(use.keptMillis)));
         return term.forEach(byClass.values(), objects -> new ExtentCopier(term, edit, objects, lost, unreadable).run())
                 .thenRun(() -> {
                     long deadBytes = 0;
                     for (ObjectUse use : uses.values()) {
                         if (use.isDead() || (chosen.contains(use) && !unreadable.contains(use.name))) {
-                            edit.retire(use.name);
+                            edit.retire(use.name, tellsExpiry && use.hasExpired);
                             unreadable.remove(use.name);
                         } else {
                             deadBytes += use.deadBytes();

@@ -22,10 +22,14 @@ final class ObjectUse {
     boolean mustBeErased;
     boolean isStillLocal;
 
+    /** Whether all its messages have {@linkplain RetentionHistory#hasExpired expired}, and none was only deleted. */
+    boolean hasExpired;
+
     ObjectUse(ObjectName name) {
         this.name = name;
         // A restored map lists only the wanted extents of a backup's copy, and the rest may be a deleted topic's.
         this.mustBeErased = name.isCopy();
+        this.hasExpired = !name.isCopy();
     }
 
     void count(Extent extent, JournalView state, RetentionClasses classes) {

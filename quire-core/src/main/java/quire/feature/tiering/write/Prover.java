@@ -16,6 +16,7 @@ import quire.feature.tiering.object.ReadBack;
 import quire.feature.tiering.state.Proofs;
 import quire.feature.tiering.state.TierEntry;
 import quire.model.WatchedFuture;
+import quire.model.budget.Work;
 import quire.spi.BucketException;
 
 /**
@@ -49,10 +50,9 @@ final class Prover {
         }
 
         private CompletableFuture<Void> begin() {
-            CompletableFuture<Void> begun = term.service.proofs.run(() -> {
-                term.requireLeading();
-                return new ReadBack(term.bucket).object(directory);
-            });
+            int bytes = directory.getLast().place().end();
+            CompletableFuture<Void> begun = term.service.proofs.run(() ->
+                    term.inTurn(Work.PROOF, bytes).thenCompose(_ -> new ReadBack(term.bucket).object(directory)));
             var _ = begun.thenCompose(_ -> term.commit(new TierEntry.Proven(object)))
                     .exceptionallyComposeAsync(this::onFailed, term.engine);
             return begun;

@@ -1,6 +1,5 @@
 package quire.feature.tiering.write;
 
-import java.time.Duration;
 import java.util.Arrays;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
@@ -8,7 +7,7 @@ import quire.spi.BucketSettings;
 
 /** Says which pieces are tiered, and sorts them by how long they are kept, so that most objects die whole. Any thread may ask. */
 record RetentionClasses(Catalog catalog, BucketSettings settings) {
-    static final int COUNT = 4;
+    static final int COUNT = 9;
 
     /** It stays on the disks. */
     static final int UNTIERED = COUNT;
@@ -16,11 +15,10 @@ record RetentionClasses(Catalog catalog, BucketSettings settings) {
     /** This node has yet to hear of its topic. */
     static final int UNKNOWN = COUNT + 1;
 
-    private static final long[] LONGEST_MILLIS = {
-        Duration.ofHours(36).toMillis(),
-        Duration.ofDays(8).toMillis(),
-        Duration.ofDays(45).toMillis()
-    };
+    /** Of five minutes each, these are 3 hours, 36 hours, 8 days and 45 days. Another period of uploads adds bounds of its own. */
+    private static final long[] LONGEST_PERIODS = {36, 432, 2304, 12_960};
+
+    private static final long USUAL_PERIOD_MILLIS = 5 * 60_000;
 
     int of(long pieceId) {
         if (!(catalog.topicOfPartition(pieceId) instanceof Topic topic)) {
@@ -40,8 +38,13 @@ record RetentionClasses(Catalog catalog, BucketSettings settings) {
                 || topic.cleanup().compacts();
     }
 
-    static int ofRetention(long keptMillis) {
-        int found = Arrays.binarySearch(LONGEST_MILLIS, keptMillis);
+    int ofRetention(long keptMillis) {
+        return boundsBelow(keptMillis, USUAL_PERIOD_MILLIS)
+                + boundsBelow(keptMillis, Timetable.of(settings).uploadMillis());
+    }
+
+    private static int boundsBelow(long keptMillis, long periodMillis) {
+        int found = Arrays.binarySearch(LONGEST_PERIODS, Math.ceilDiv(keptMillis, periodMillis));
         return found < 0 ? -1 - found : found;
     }
 

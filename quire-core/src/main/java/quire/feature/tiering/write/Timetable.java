@@ -24,6 +24,11 @@ public record Timetable(long localMillis, long uploadMillis) {
         return Math.min(10_000, Math.min(uploadMillis, localMillis));
     }
 
+    /** Ten minutes between samples. */
+    long sampleMillis() {
+        return 2 * uploadMillis;
+    }
+
     /** Six hours between the passes that merge, erase and sweep. */
     public long passMillis() {
         return 72 * uploadMillis;

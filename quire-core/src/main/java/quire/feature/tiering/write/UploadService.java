@@ -39,9 +39,11 @@ public final class UploadService implements NodeService {
 
     final NodeContext node;
     final BucketService bucket;
+    final RetentionHistory retentions;
     final Slots uploads;
     final Slots proofs;
     final Slots checks;
+    final Slots samples;
     final Slots mapWrites;
     final Slots passes;
 
@@ -49,16 +51,19 @@ public final class UploadService implements NodeService {
     private final AtomicLong sequence = new AtomicLong();
 
     private IntToLongFunction keptFrom = _ -> Long.MAX_VALUE;
+    private IntToLongFunction expiredKeptFrom = _ -> Long.MAX_VALUE;
     private IntPredicate arePassesHeld = _ -> false;
     private @Nullable Throwable unexpectedFailure;
 
     UploadService(NodeContext node) {
         this.node = node;
         this.bucket = node.service(BucketService.class);
+        this.retentions = new RetentionHistory(node::elapsedNanos);
         int objectsAtOnce = bucket.isSet() ? bucket.settings().uploadsAtOnce() : 0;
         this.uploads = new Slots(objectsAtOnce, node.engine());
         this.proofs = new Slots(objectsAtOnce, node.engine());
         this.checks = new Slots(4, node.engine());
+        this.samples = new Slots(1, node.engine());
         this.mapWrites = new Slots(2, node.engine());
         this.passes = new Slots(1, node.engine());
     }
@@ -66,6 +71,11 @@ public final class UploadService implements NodeService {
     /** @param position gives for each journal the position from which the objects that it retires must stay, for its backups */
     public void keepRetiredFrom(IntToLongFunction position) {
         keptFrom = position;
+    }
+
+    /** @param position the same for those whose messages have all expired, which only the latest backup holds */
+    public void keepExpiredFrom(IntToLongFunction position) {
+        expiredKeptFrom = position;
     }
 
     /** @param isHeld tells whether a journal's next backup may need the dead extents in its map */
@@ -81,6 +91,10 @@ public final class UploadService implements NodeService {
         return keptFrom.applyAsLong(journal);
     }
 
+    long expiredKeptFrom(int journal) {
+        return expiredKeptFrom.applyAsLong(journal);
+    }
+
     long nextSequence() {
         return sequence.getAndIncrement();
     }
@@ -93,12 +107,14 @@ public final class UploadService implements NodeService {
     @Override
     public void topicChanged(@Nullable Topic before, @Nullable Topic after) {
         if (before != null && after != null && !after.settings().equals(before.settings())) {
+            retentions.onTopicChanged(before, after);
             reconsiderTopics();
         }
     }
 
     @Override
     public void retentionCapChanged(String tenant) {
+        retentions.onCapChanged(tenant);
         reconsiderTopics();
     }
 

@@ -36,6 +36,7 @@ import quire.model.entry.BatchView;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
+import quire.model.metadata.Build;
 import quire.model.metadata.Change;
 import quire.model.metadata.ChangeSet;
 import quire.model.metadata.ClusterState;
@@ -84,7 +85,8 @@ final class LoneLeader {
     LoneLeader(int objectBytes, JournalKind kind) {
         bucket = new SimulatedBucket(new SplittableRandom(1), this::carry);
         change(new Change.Founded(1));
-        var settings = new BucketSettings(ofHours(1).toMillis(), UPLOAD.toMillis(), objectBytes, objectBytes / 64, 0);
+        change(new Change.FinaliseVersion(Build.THIS.newest()));
+        var settings = new BucketSettings(ofHours(1).toMillis(), UPLOAD.toMillis(), objectBytes, objectBytes / 64, 0, ofHours(12).toMillis());
         var connection = new BucketService(
                 new BucketHost(bucket, settings, tasks::add, new SplittableRandom(2), () -> 0, () -> new byte[0]),
                 cluster::clusterId,
@@ -126,6 +128,8 @@ final class LoneLeader {
                         _ -> cluster,
                         "barrier",
                         _ -> barrier,
+                        "elapsedNanos",
+                        _ -> nowMillis * 1_000_000,
                         "isShortOfSpace",
                         _ -> false)));
         tiering = new JournalTiering(

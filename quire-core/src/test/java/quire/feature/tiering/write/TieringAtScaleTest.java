@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -163,6 +164,7 @@ class TieringAtScaleTest {
                 leader.createTopic(partitions, ofDays(7)), leader.createTopic(partitions, ofDays(secondKeptDays)));
         var positions = new ArrayDeque<>(Collections.nCopies(13 * 12, 0L));
         leader.service.keepRetiredFrom(_ -> positions.getFirst());
+        leader.service.keepExpiredFrom(_ -> positions.getLast());
         double most = 0;
         for (int upload = 1; upload <= 9 * 288; upload++) {
             for (Topic topic : topics) {
@@ -183,6 +185,36 @@ class TieringAtScaleTest {
                     : Math.max(most, (double) leader.batchBytesInTheBucket() / leader.state.retainedBytes());
         }
         assertThat(most).isBetween(1.0, mostRatio);
+    }
+
+    /** An hour for 70% of the bytes, a day for 25% and a week for 5%. */
+    @Test
+    void withMixedRetentionsTheBucketHoldsLittleMoreThanHasNotExpired() {
+        var leader = new LoneLeader(64 << 10, JournalKind.HOT);
+        Map<Topic, Integer> batchesPerUpload = new LinkedHashMap<>();
+        batchesPerUpload.put(leader.createTopic(1, ofHours(1)), 14);
+        batchesPerUpload.put(leader.createTopic(1, ofDays(1)), 5);
+        batchesPerUpload.put(leader.createTopic(1, ofDays(7)), 1);
+        var positions = new ArrayDeque<>(Collections.nCopies(13 * 12, 0L));
+        leader.service.keepRetiredFrom(_ -> positions.getFirst());
+        leader.service.keepExpiredFrom(_ -> positions.getLast());
+        double most = 0;
+        for (int upload = 1; upload <= 8 * 288; upload++) {
+            for (var each : batchesPerUpload.entrySet()) {
+                long id = each.getKey().partitionId(0);
+                long expiredUploads = upload - 1 - each.getKey().retentionMillis() / LoneLeader.UPLOAD.toMillis();
+                long start = Math.max(0, expiredUploads) * each.getValue();
+                IntStream.range(0, each.getValue()).forEach(_ -> leader.write(id, 0));
+                leader.commit(new Payload.Trims(List.of(new Payload.Trim(id, start, start * BatchBytes.HEADER_BYTES, 0, 1))));
+            }
+            leader.runFor(LoneLeader.UPLOAD);
+            positions.remove();
+            positions.add(leader.state.position());
+            if (upload > 288 && upload % 7 == 0) {
+                most = Math.max(most, (double) leader.batchBytesInTheBucket() / leader.state.retainedBytes());
+            }
+        }
+        assertThat(most).isBetween(1.0, 1.2);
     }
 
     @Test
