@@ -19,7 +19,7 @@ LOCAL_SECONDS = 5
 UPLOAD_SECONDS = 30
 S3_MILLIS = 30
 
-# Nodes read an object back when they upload it and when they evict it, and never again unless a consumer is that far behind.
+# Nodes read an object back after its upload, and its end when they evict it. Later only their samples do, and consumers that are far behind.
 FORGET_SECONDS = 40
 # Smaller objects may be maps or backups, which nodes do read again.
 FORGET_BYTES = 8 << 20
