@@ -5,13 +5,26 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import quire.bucket.BucketAddress;
+import quire.bucket.CredentialsFile;
+import quire.bucket.S3Bucket;
+import quire.feature.tiering.bucket.Failures;
+import quire.security.TlsLibrary;
+import quire.spi.Bucket;
 
 /** A real S3 server, behind a relay that misbehaves when it is told to. It is bin/s3-server's, of the kind that {@code QUIRE_S3_SERVER} names. */
 public final class TestBucket implements AutoCloseable {
@@ -67,6 +80,53 @@ public final class TestBucket implements AutoCloseable {
                 .set("bucket.key", directory.resolve("key"))
                 .set("bucket.upload.seconds", uploadSeconds)
                 .set("bucket.local.seconds", localSeconds);
+    }
+
+    /** Copies each such object that the other server lacks, through both servers' APIs. One that is deleted meanwhile is passed over. */
+    public void copyTo(TestBucket other, Predicate<String> keys) {
+        try (S3Bucket from = client();
+                S3Bucket to = other.client()) {
+            Set<Bucket.Listed> there = Set.copyOf(listAll(to));
+            for (Bucket.Listed object : listAll(from)) {
+                if (keys.test(object.key()) && !there.contains(object)) {
+                    copy(object, from, to);
+                }
+            }
+        }
+    }
+
+    private static void copy(Bucket.Listed object, Bucket from, Bucket to) {
+        try {
+            ByteBuffer bytes = object.sizeBytes() == 0
+                    ? ByteBuffer.allocate(0)
+                    : from.get(object.key(), 0, (int) object.sizeBytes()).join();
+            to.put(object.key(), List.of(bytes)).join();
+        } catch (CompletionException failure) {
+            if (!Failures.isNoSuchObject(failure)) {
+                throw failure;
+            }
+        }
+    }
+
+    private static List<Bucket.Listed> listAll(Bucket bucket) {
+        List<Bucket.Listed> all = new ArrayList<>();
+        for (String after = ""; all.addAll(bucket.list("", after).join()); ) {
+            after = all.getLast().key();
+        }
+        return all;
+    }
+
+    private S3Bucket client() {
+        return new S3Bucket(
+                new BucketAddress(URI.create("http://127.0.0.1:" + serverPort()), "us-east-1", "quire", ""),
+                new CredentialsFile(directory.resolve("credentials"), Duration.ofMinutes(1)),
+                Duration.ofMinutes(1),
+                TlsLibrary.JDK);
+    }
+
+    /** The file of its clusters' bucket.key. */
+    public Path key() {
+        return directory.resolve("key");
     }
 
     public void inject(Fault next) {

@@ -20,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -272,6 +273,38 @@ class BucketTest {
         }
     }
 
+    /** As docs/runbooks/lost-region.md says. */
+    @Test
+    void aClusterIsRestoredElsewhereFromACopyOfItsPrefixThatWasMadeWhileItRan() throws Exception {
+        try (var elsewhere = new TestBucket(Directories.temporary("quire-bucket"), "127.0.0.1")) {
+            Predicate<String> backups = key -> key.startsWith("home/backup/");
+            Predicate<String> others = backups.negate().and(key -> key.startsWith("home/"));
+            List<Long> saved;
+            try (TestCluster home = start("home")) {
+                home.createTopic(ORDERS.topic(), 2);
+                send(home, 1000, ORDERS);
+                bucket.copyTo(elsewhere, others);
+                send(home, 1000, ORDERS);
+                saved = List.copyOf(sent(ORDERS).keySet());
+                awaitSaved(home, Instant.now());
+                bucket.copyTo(elsewhere, backups);
+                send(home, 1000, ORDERS);
+                bucket.copyTo(elsewhere, others);
+                home.killAll();
+            }
+            try (TestCluster away = elsewhere
+                    .configure(TestCluster.ofNodes(3), "away", 1, 1)
+                    .set("bucket.key", bucket.key())
+                    .start()) {
+                assertThat(quire(away, "restore", "--from-prefix", "home").checked()).contains("acknowledged before");
+                assertThat(quire(away, "tier", "verify").checked()).contains("all are sound");
+                assertThat(readAll(away, ORDERS)).isEqualTo(saved).hasSize(2000);
+                send(away, 10, ORDERS);
+                assertThat(readAll(away, ORDERS)).hasSize(2010);
+            }
+        }
+    }
+
     private void takeOver(TestCluster cluster) {
         assertThat(quire(cluster, "status").out()).contains("quire tier take-over");
         Await.until(
@@ -329,6 +362,15 @@ class BucketTest {
         });
         Await.until("the prices have a cleaned copy", LIMIT, () -> sum(cluster, "quire_compaction_passes_total") > 0);
         Instant promised = Instant.now().plusSeconds(2);
+        awaitSaved(cluster, promised);
+        cluster.killAll();
+        isLoading.set(false);
+        load.join();
+        producer.close(Duration.ZERO);
+        return promised;
+    }
+
+    private static void awaitSaved(TestCluster cluster, Instant promised) {
         Await.until(
                 "the backups have caught up",
                 LIMIT,
@@ -336,11 +378,6 @@ class BucketTest {
                         > 2
                                 + sum(cluster, "quire_bucket_waiting_seconds")
                                 + sum(cluster, "quire_bucket_backup_lag_seconds"));
-        cluster.killAll();
-        isLoading.set(false);
-        load.join();
-        producer.close(Duration.ZERO);
-        return promised;
     }
 
     private void restore(TestCluster cluster, String prefix, Instant promised, long committed) throws IOException {
