@@ -22,7 +22,9 @@ class ExpiryAndBackupsTest {
     }
 
     private static SimulatedPartition keeping(SimulatedCluster cluster, int seconds) {
-        SimulatedPartition orders = cluster.createTopic("shop.orders", 1, Map.of(Topic.RETENTION_MS, "" + 1000 * seconds)).getFirst();
+        SimulatedPartition orders = cluster.createTopic(
+                        "shop.orders", 1, Map.of(Topic.RETENTION_MS, "" + 1000 * seconds))
+                .getFirst();
         // The journals are new, and their leaders vouch only for what is written well within their terms.
         cluster.runFor(ofSeconds(2));
         return orders;
@@ -38,7 +40,9 @@ class ExpiryAndBackupsTest {
     }
 
     private static List<String> texts(SimulatedPartition partition) {
-        return Remains.readAll(partition).values().stream().map(KeyedRecord::text).toList();
+        return Remains.readAll(partition).values().stream()
+                .map(KeyedRecord::text)
+                .toList();
     }
 
     @ParameterizedTest
@@ -88,7 +92,8 @@ class ExpiryAndBackupsTest {
         orders.produce("the first order").awaitAcknowledged();
         old.runFor(ofSeconds(3));
         long then = old.wallMillis();
-        old.administer(new AdminCommand.ConfigureTopic(orders.topic().number(), Map.of(Topic.RETENTION_MS, "4000"), List.of()));
+        old.administer(new AdminCommand.ConfigureTopic(
+                orders.topic().number(), Map.of(Topic.RETENTION_MS, "4000"), List.of()));
         if (restarts) {
             old.nodes().forEach(SimulatedNode::restart);
             old.healAndSettle();

@@ -174,12 +174,13 @@ public final class Settings {
                     60_000,
                     "How long a node may be silent before the controller moves its journals. A node whose process has ended is noticed at once. Read by controllers."));
 
-    public static final Setting<Integer> REBUILD_GRACE_SECONDS = define(Setting.integer(
-            "rebuild.grace.seconds",
-            600,
-            1,
-            Integer.MAX_VALUE,
-            "How long a node may be down before its replicas are rebuilt on other nodes. With a bucket, which makes rebuilds cheap, the default is 180. Read by controllers."));
+    public static final Setting<Integer> REBUILD_GRACE_SECONDS = define(
+            Setting.integer(
+                    "rebuild.grace.seconds",
+                    600,
+                    1,
+                    Integer.MAX_VALUE,
+                    "How long a node may be down before its replicas are rebuilt on other nodes. With a bucket, which makes rebuilds cheap, the default is 180. Read by controllers."));
 
     /** Longer than a reboot, since a rebuild costs the other replicas the messages that they have locally. */
     private static final int GRACE_SECONDS_WITH_A_BUCKET = 180;

@@ -30,7 +30,8 @@ class SettingsTest {
         Settings withBucket = Settings.DEFAULTS.with(Map.of("bucket.name", "quire"));
         assertThat(Settings.DEFAULTS.rebuildGraceSeconds()).isEqualTo(600);
         assertThat(withBucket.rebuildGraceSeconds()).isEqualTo(180);
-        assertThat(withBucket.with(Map.of("rebuild.grace.seconds", "600")).rebuildGraceSeconds()).isEqualTo(600);
+        assertThat(withBucket.with(Map.of("rebuild.grace.seconds", "600")).rebuildGraceSeconds())
+                .isEqualTo(600);
     }
 
     @Test

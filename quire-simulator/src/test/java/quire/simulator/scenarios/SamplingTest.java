@@ -15,7 +15,8 @@ class SamplingTest extends TieringStory {
     }
 
     private void flipABitOf(Extent extent) {
-        requireNonNull(bucket.objects().get(extent.place().object().key()))[extent.place().position() + 1] ^= 1;
+        requireNonNull(bucket.objects().get(extent.place().object().key()))[
+                extent.place().position() + 1] ^= 1;
     }
 
     @Test
@@ -30,7 +31,10 @@ class SamplingTest extends TieringStory {
         await(() -> !warnings().isEmpty(), PASS);
         for (int second = 0; second < 3 * PASS.toSeconds(); second++) {
             cluster.runFor(ofSeconds(1));
-            assertThat(warnings()).singleElement().asString().contains(damaged.place().object().key());
+            assertThat(warnings())
+                    .singleElement()
+                    .asString()
+                    .contains(damaged.place().object().key());
         }
 
         flipABitOf(damaged);

@@ -296,7 +296,8 @@ class BucketTest {
                     .configure(TestCluster.ofNodes(3), "away", 1, 1)
                     .set("bucket.key", bucket.key())
                     .start()) {
-                assertThat(quire(away, "restore", "--from-prefix", "home").checked()).contains("acknowledged before");
+                assertThat(quire(away, "restore", "--from-prefix", "home").checked())
+                        .contains("acknowledged before");
                 assertThat(quire(away, "tier", "verify").checked()).contains("all are sound");
                 assertThat(readAll(away, ORDERS)).isEqualTo(saved).hasSize(2000);
                 send(away, 10, ORDERS);

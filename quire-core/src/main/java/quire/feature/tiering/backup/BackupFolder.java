@@ -89,7 +89,11 @@ public final class BackupFolder {
             BackupName name, Consumer<ByteWriter> contents, BiFunction<String, byte[], ByteBuffer> seal) {
         String key = folder + name.text();
         return WatchedFuture.supplyAsync(
-                        () -> seal.apply(key, new ByteWriter().struct(contents, Consumer::accept).toArray()),
+                        () -> seal.apply(
+                                key,
+                                new ByteWriter()
+                                        .struct(contents, Consumer::accept)
+                                        .toArray()),
                         service.worker())
                 .thenCompose(bytes -> {
                     BackupName written = name.withSize(bytes.remaining());

@@ -43,9 +43,8 @@ public final class BackupService implements NodeService {
                             ? part.oldestKeptPosition()
                             : 0);
             node.service(UploadService.class)
-                    .keepExpiredFrom(journal -> node.part(journal, BackupPart.class) instanceof BackupPart part
-                            ? part.savedPosition()
-                            : 0);
+                    .keepExpiredFrom(journal ->
+                            node.part(journal, BackupPart.class) instanceof BackupPart part ? part.savedPosition() : 0);
             node.service(UploadService.class)
                     .holdPassesWhile(journal ->
                             node.part(journal, BackupPart.class) instanceof BackupPart part && part.holdsPasses());

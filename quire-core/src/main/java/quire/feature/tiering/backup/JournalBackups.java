@@ -337,7 +337,10 @@ final class JournalBackups {
                                         node.cluster().restoration().sources())),
                         bucket.worker())
                 .thenCompose(manifest -> proven.thenComposeAsync(
-                                _ -> node.cluster().versions().allows(3) ? folder.writeDeflated(name, manifest::write) : folder.write(name, manifest::write), bucket.worker())
+                                _ -> node.cluster().versions().allows(3)
+                                        ? folder.writeDeflated(name, manifest::write)
+                                        : folder.write(name, manifest::write),
+                                bucket.worker())
                         .thenApply(written -> new BackupFolder.Found<>(written, manifest.legacy())))
                 .whenCompleteAsync(
                         (written, _) -> {

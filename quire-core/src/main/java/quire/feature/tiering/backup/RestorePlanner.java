@@ -247,10 +247,12 @@ final class RestorePlanner {
         BackupFolder folder = folderOf(journal);
         return backupsOf(journal)
                 .thenCompose(listed -> folder.readAny(eligible(listed), Manifest::read)
-                        .thenCompose(
-                                chosen -> chosen.map(found -> objects.lossesOf(found.contents(), topics::holdsState, hasExpiredSince(found.name(), listed.getFirst())))
-                                        .orElse(completedFuture(SavedObjects.Losses.none()))
-                                        .thenApply(lost -> new Checked(listed, chosen, lost))));
+                        .thenCompose(chosen -> chosen.map(found -> objects.lossesOf(
+                                        found.contents(),
+                                        topics::holdsState,
+                                        hasExpiredSince(found.name(), listed.getFirst())))
+                                .orElse(completedFuture(SavedObjects.Losses.none()))
+                                .thenApply(lost -> new Checked(listed, chosen, lost))));
     }
 
     /** Only the latest backup holds objects whose messages have all expired. So they go only once there is one from after that. */

@@ -5,7 +5,6 @@ import static quire.model.WatchedFuture.failedFuture;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.function.BinaryOperator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -88,7 +88,8 @@ record SavedObjects(BucketService service, Bucket place, List<Restoration.Source
 
         /** What the restored pieces must do without. All that lies before an expired extent goes with it. */
         List<Extent> leftOut() {
-            return Stream.concat(readBack.stream(), expired.values().stream().map(Losses::fromTheBeginning)).toList();
+            return Stream.concat(readBack.stream(), expired.values().stream().map(Losses::fromTheBeginning))
+                    .toList();
         }
 
         private static Extent fromTheBeginning(Extent last) {
@@ -135,7 +136,8 @@ record SavedObjects(BucketService service, Bucket place, List<Restoration.Source
                             if (hasExpired.test(extent)) {
                                 losses.expired.merge(extent.piece(), extent, BinaryOperator.maxBy(Extent.ORDER));
                             } else {
-                                losses.add(extent, isReadBack.test(extent.piece().pieceId()));
+                                losses.add(
+                                        extent, isReadBack.test(extent.piece().pieceId()));
                             }
                         }))
                 .thenCompose(_ -> {
@@ -168,7 +170,8 @@ record SavedObjects(BucketService service, Bucket place, List<Restoration.Source
     }
 
     /** A listing may leave some out, so those are asked for by name. */
-    static CompletableFuture<Void> removePresent(Set<ObjectName> objects, Function<ObjectName, Bucket> holders, Executor worker) {
+    static CompletableFuture<Void> removePresent(
+            Set<ObjectName> objects, Function<ObjectName, Bucket> holders, Executor worker) {
         Map<String, Bucket> folders = new TreeMap<>();
         objects.forEach(object -> folders.computeIfAbsent(
                 ObjectName.folder(object.clusterId(), object.journal()), _ -> holders.apply(object)));

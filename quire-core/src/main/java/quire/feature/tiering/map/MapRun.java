@@ -60,7 +60,8 @@ public record MapRun(Place root) {
         return anyLeaf(bucket, root, Integer.MAX_VALUE, random);
     }
 
-    private static CompletableFuture<List<Extent>> anyLeaf(ByteRanges bucket, Place place, int levelAbove, RandomGenerator random) {
+    private static CompletableFuture<List<Extent>> anyLeaf(
+            ByteRanges bucket, Place place, int levelAbove, RandomGenerator random) {
         return MapNode.read(bucket, place).thenCompose(node -> {
             if (node.level() >= levelAbove) {
                 throw place.damaged("is a node of level " + node.level() + " under one of " + levelAbove);
@@ -68,7 +69,8 @@ public record MapRun(Place root) {
             List<Extent> entries = node.entries();
             return node.level() == 0 || entries.isEmpty()
                     ? completedFuture(entries)
-                    : anyLeaf(bucket, entries.get(random.nextInt(entries.size())).place(), node.level(), random);
+                    : anyLeaf(
+                            bucket, entries.get(random.nextInt(entries.size())).place(), node.level(), random);
         });
     }
 

@@ -68,7 +68,10 @@ final class ReadStream {
         if (!planning.isDone()) {
             return planning.thenCompose(_ -> prepare(maxBytes, readers));
         }
-        planning = plan(Math.min(Math.max(maxBytes, windowBytes()), supplies.maxWindowBytes()), Math.max(1, extentsEach(readers)), true);
+        planning = plan(
+                Math.min(Math.max(maxBytes, windowBytes()), supplies.maxWindowBytes()),
+                Math.max(1, extentsEach(readers)),
+                true);
         return planning.thenCompose(_ -> ahead.isEmpty()
                 ? failedFuture(piece.unlisted(offset))
                 : ahead.element().batches());

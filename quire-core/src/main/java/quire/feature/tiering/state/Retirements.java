@@ -43,7 +43,8 @@ public record Retirements(long deletedEnd, List<Stretch> waiting) {
      * @param hasExpired whether age has removed all its messages, so that older backups don't hold it. That takes the timestamp's place.
      */
     public static Extent row(long number, ObjectName object, boolean hasExpired) {
-        return new Extent(PIECE, new Span(number, number + 1, 0, 0, 0, 0, 0, 0, hasExpired ? 1 : 0), new Place(object, 0, 0), 0);
+        return new Extent(
+                PIECE, new Span(number, number + 1, 0, 0, 0, 0, 0, 0, hasExpired ? 1 : 0), new Place(object, 0, 0), 0);
     }
 
     public static boolean hasExpired(Extent row) {

@@ -28,7 +28,8 @@ final class JournalTiering implements JournalPart {
             Uploader uploader,
             Prover prover,
             Evictor evictor,
-            MapUpkeep upkeep, Sampler sampler,
+            MapUpkeep upkeep,
+            Sampler sampler,
             BucketDamage damage) {}
 
     private final UploadService service;
@@ -111,7 +112,8 @@ final class JournalTiering implements JournalPart {
                     new Uploader(term, backlog),
                     new Prover(term, damage),
                     new Evictor(term, damage),
-                    new MapUpkeep(term, damage), new Sampler(term, damage),
+                    new MapUpkeep(term, damage),
+                    new Sampler(term, damage),
                     damage);
         }
     }

@@ -94,7 +94,9 @@ final class MapPass {
         if (!extent.piece().equals(Retirements.PIECE)) {
             ObjectUse use = uses.computeIfAbsent(extent.place().object(), ObjectUse::new);
             use.count(extent, term.state, classes);
-            use.hasExpired = use.hasExpired && use.isDead() && term.service.retentions.hasExpired(extent, classes, beganMillis, beganMillis - term.sinceMillis);
+            use.hasExpired = use.hasExpired
+                    && use.isDead()
+                    && term.service.retentions.hasExpired(extent, classes, beganMillis, beganMillis - term.sinceMillis);
         } else if (extent.span().endOffset() > edit.retirements.deletedEnd()) {
             otherwiseKnown.add(extent.place().object());
         }
@@ -120,7 +122,10 @@ final class MapPass {
                     return completedFuture(null);
                 })
                 .thenRunAsync(
-                        () -> strangers.stream().filter(this::canNeverCount).forEach(orphan -> edit.retire(orphan, false)), term.engine)
+                        () -> strangers.stream()
+                                .filter(this::canNeverCount)
+                                .forEach(orphan -> edit.retire(orphan, false)),
+                        term.engine)
                 .thenCompose(_ -> term.forEach(
                         unlisted.stream().limit(RewritePlan.MAX_OBJECTS).toList(), this::noteIfLost));
     }

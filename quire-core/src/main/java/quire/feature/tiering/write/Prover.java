@@ -51,8 +51,8 @@ final class Prover {
 
         private CompletableFuture<Void> begin() {
             int bytes = directory.getLast().place().end();
-            CompletableFuture<Void> begun = term.service.proofs.run(() ->
-                    term.inTurn(Work.PROOF, bytes).thenCompose(_ -> new ReadBack(term.bucket).object(directory)));
+            CompletableFuture<Void> begun = term.service.proofs.run(
+                    () -> term.inTurn(Work.PROOF, bytes).thenCompose(_ -> new ReadBack(term.bucket).object(directory)));
             var _ = begun.thenCompose(_ -> term.commit(new TierEntry.Proven(object)))
                     .exceptionallyComposeAsync(this::onFailed, term.engine);
             return begun;

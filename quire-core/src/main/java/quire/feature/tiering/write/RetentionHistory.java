@@ -59,18 +59,22 @@ final class RetentionHistory {
                 || nowMillis - extent.span().lastMillis() < classes.keptMillis(pieceId)) {
             return false;
         }
-        // Backups are deleted up to an hour late, and a restore may take the catalog from a little before its manifests.
+        // Backups are deleted up to an hour late, and a restore may take the catalog from a little before its
+        // manifests.
         long namedForMillis = Math.min(
                 nowMillis - extent.span().firstMillis(), classes.settings().backupMillis() / 8 * 9);
-        return Math.min(ledForMillis, unchangedForMillis(topic)) >= namedForMillis + 2 * classes.settings().uploadMillis();
+        return Math.min(ledForMillis, unchangedForMillis(topic))
+                >= namedForMillis + 2 * classes.settings().uploadMillis();
     }
 
     private synchronized long unchangedForMillis(Topic topic) {
         long now = elapsedNanos.getAsLong();
-        return TimeUnit.NANOSECONDS.toMillis(
-                Stream.of(new Subject(false, topic.name()), new Subject(true, topic.tenant()), new Subject(true, Tenant.DEFAULTS))
-                        .mapToLong(subject -> now - changedNanos.getOrDefault(subject, knownFromNanos))
-                        .min()
-                        .orElseThrow());
+        return TimeUnit.NANOSECONDS.toMillis(Stream.of(
+                        new Subject(false, topic.name()),
+                        new Subject(true, topic.tenant()),
+                        new Subject(true, Tenant.DEFAULTS))
+                .mapToLong(subject -> now - changedNanos.getOrDefault(subject, knownFromNanos))
+                .min()
+                .orElseThrow());
     }
 }

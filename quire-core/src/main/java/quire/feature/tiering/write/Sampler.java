@@ -86,7 +86,8 @@ final class Sampler {
                 .checked(() -> run.tree().anyLeaf(term.bucket.bucket(), random))
                 .thenCompose(leaf -> {
                     List<Extent> left = new ArrayList<>(leaf);
-                    left.removeIf(extent -> retainedFrom(extent.piece()) >= extent.span().endOffset());
+                    left.removeIf(extent ->
+                            retainedFrom(extent.piece()) >= extent.span().endOffset());
                     List<Extent> drawn = new ArrayList<>();
                     while (drawn.size() < BLOCKS_PER_ROUND && !left.isEmpty()) {
                         drawn.add(left.remove(random.nextInt(left.size())));
@@ -113,7 +114,8 @@ final class Sampler {
 
     private long anyOffsetOf(Extent extent) {
         long end = extent.span().endOffset();
-        return random.nextLong(Math.clamp(retainedFrom(extent.piece()), extent.span().baseOffset(), end - 1), end);
+        return random.nextLong(
+                Math.clamp(retainedFrom(extent.piece()), extent.span().baseOffset(), end - 1), end);
     }
 
     /** By its offset, since a pass may have put it into another object. */
@@ -123,11 +125,20 @@ final class Sampler {
                         map.runs(),
                         run -> found.isEmpty() && run.mayHold(sample.piece)
                                 ? term.bucket
-                                        .checked(() -> run.tree().find(term.bucket.bucket(), sample.piece, span -> span.endOffset() > sample.offset, 1))
+                                        .checked(() -> run.tree()
+                                                .find(
+                                                        term.bucket.bucket(),
+                                                        sample.piece,
+                                                        span -> span.endOffset() > sample.offset,
+                                                        1))
                                         .thenAccept(found::addAll)
                                 : completedFuture(null))
                 .thenCompose(_ -> {
-                    if (found.isEmpty() || sample.offset < Math.max(retainedFrom(sample.piece), found.getFirst().span().baseOffset())) {
+                    if (found.isEmpty()
+                            || sample.offset
+                                    < Math.max(
+                                            retainedFrom(sample.piece),
+                                            found.getFirst().span().baseOffset())) {
                         watched.remove(sample);
                         return completedFuture(null);
                     }
@@ -137,7 +148,9 @@ final class Sampler {
 
     private CompletableFuture<Void> check(Extent extent, long offset) {
         var sample = new Sample(extent.piece(), offset);
-        return term.inTurn(Work.SCRUB, Math.min(extent.place().length(), term.bucket.settings().blockBytes()))
+        return term.inTurn(
+                        Work.SCRUB,
+                        Math.min(extent.place().length(), term.bucket.settings().blockBytes()))
                 .thenCompose(_ -> new ReadBack(term.bucket).blockOf(extent, offset))
                 .thenRun(() -> watched.remove(sample))
                 .exceptionallyCompose(failure -> {

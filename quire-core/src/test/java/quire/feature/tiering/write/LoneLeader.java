@@ -86,7 +86,13 @@ final class LoneLeader {
         bucket = new SimulatedBucket(new SplittableRandom(1), this::carry);
         change(new Change.Founded(1));
         change(new Change.FinaliseVersion(Build.THIS.newest()));
-        var settings = new BucketSettings(ofHours(1).toMillis(), UPLOAD.toMillis(), objectBytes, objectBytes / 64, 0, ofHours(12).toMillis());
+        var settings = new BucketSettings(
+                ofHours(1).toMillis(),
+                UPLOAD.toMillis(),
+                objectBytes,
+                objectBytes / 64,
+                0,
+                ofHours(12).toMillis());
         var connection = new BucketService(
                 new BucketHost(bucket, settings, tasks::add, new SplittableRandom(2), () -> 0, () -> new byte[0]),
                 cluster::clusterId,

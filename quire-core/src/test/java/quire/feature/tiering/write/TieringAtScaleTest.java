@@ -205,7 +205,8 @@ class TieringAtScaleTest {
                 long expiredUploads = upload - 1 - each.getKey().retentionMillis() / LoneLeader.UPLOAD.toMillis();
                 long start = Math.max(0, expiredUploads) * each.getValue();
                 IntStream.range(0, each.getValue()).forEach(_ -> leader.write(id, 0));
-                leader.commit(new Payload.Trims(List.of(new Payload.Trim(id, start, start * BatchBytes.HEADER_BYTES, 0, 1))));
+                leader.commit(
+                        new Payload.Trims(List.of(new Payload.Trim(id, start, start * BatchBytes.HEADER_BYTES, 0, 1))));
             }
             leader.runFor(LoneLeader.UPLOAD);
             positions.remove();

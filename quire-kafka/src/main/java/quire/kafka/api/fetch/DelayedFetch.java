@@ -264,7 +264,8 @@ final class DelayedFetch implements Runnable {
         if (bucketDeadline == null) {
             bucketDeadline = new LongPollTimers.Alarm(() -> {
                 bucketDeadline = null;
-                hasWaitedForBucket = immediate || ++bucketWaits == MAX_BUCKET_WAITS || !records.isLineForTheBucketMoving();
+                hasWaitedForBucket =
+                        immediate || ++bucketWaits == MAX_BUCKET_WAITS || !records.isLineForTheBucketMoving();
                 wake();
             });
             loop.timers().set(bucketDeadline, BUCKET_WAIT_MILLIS);
