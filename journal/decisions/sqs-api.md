@@ -18,6 +18,7 @@ SQS's API has an SDK in every language, and the job frameworks speak it.
 - **An empty answer from a leader's memory.** A deposed leader would call a queue empty. A receive without a wait confirms the leadership first.
 - **Long polls at the leader** would send a message for each renewal, and keep idle queues in memory. They wait on the asked node, which leaves one watch with the leader.
 - **Messages for a client that has left** are given back, with their count, and only once. Otherwise each closed long poll would bring a message nearer to its dead-letter queue.
+- **64 receives on their way to a leader, whatever they bring.** With messages of 1 MiB that is twice what a link keeps waiting. A receive now weighs what recent replies did.
 - **Counting wrong keys as failed logins.** Keys can't be guessed, and a lockout would let anyone who knows a key's id shut its tenant out. The connection is closed, and the audit log told.
 - **Status 400 for throttling,** as SQS has it. Every SDK retries a 503.
 - **120,000 messages in flight** need 4 MiB, which is half of the most that a journal's queues may hold, and twice a tenant's room. The limit stayed.

@@ -12,11 +12,13 @@ import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 
 /** Takes each offset of an {@link Attempt}'s batch for a message, whose content is the batch's text. */
-public record SimulatedSqsHost(SimulatedCluster cluster) implements SqsHost {
+public record SimulatedSqsHost(SimulatedCluster cluster, int paddingBytes) implements SqsHost {
     /** The text of a batch that isn't due before its timestamp. */
     static final String DELAYED = "a delayed job";
 
     private static final int MAX_CONTENT_CHARS = 50;
+
+public SimulatedSqsHost(SimulatedCluster cluster) { this(cluster, 0); }
 
     @Override
     public boolean areQuickToParse(List<BatchBytes> batches) {
@@ -28,7 +30,7 @@ public record SimulatedSqsHost(SimulatedCluster cluster) implements SqsHost {
         List<Stored> found = new ArrayList<>();
         for (BatchBytes batch : batches) {
             String text = Attempt.textIn(batch.array());
-            byte[] content = text.substring(0, Math.min(text.length(), MAX_CONTENT_CHARS))
+            byte[] content = (text.substring(0, Math.min(text.length(), MAX_CONTENT_CHARS)) + " ".repeat(paddingBytes))
                     .getBytes(UTF_8);
             wanted.longStream()
                     .filter(offset -> batch.baseOffset() <= offset

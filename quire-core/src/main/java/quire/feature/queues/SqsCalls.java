@@ -27,7 +27,7 @@ final class SqsCalls {
 
     private static final PeerCalls.Patience PATIENCE = new PeerCalls.Patience(HOLD_TICKS, 1);
 
-    /** Of what one tenant may have on its way to or from one leader. A receive weighs 1, and so do so many bytes of a send. */
+    /** Of what one tenant may have on its way to or from one leader. So many bytes of a send or a reply weigh 1. */
     private static final int WINDOW_WEIGHT = 64;
 
     private static final int BYTES_PER_WEIGHT = 64 << 10;
@@ -39,7 +39,7 @@ final class SqsCalls {
         static final Kind RECEIVING = new Kind(false, false, 1);
 
         static Kind sending(int bytes) {
-            return new Kind(false, true, bytes > SqsMessage.SMALL_BYTES ? Math.ceilDiv(bytes, BYTES_PER_WEIGHT) : 0);
+            return new Kind(false, true, bytes > SqsMessage.SMALL_BYTES ? weightOf(bytes) : 0);
         }
     }
 
@@ -53,7 +53,14 @@ final class SqsCalls {
     private static final class CallWindow {
         final ArrayDeque<Operation> line = new ArrayDeque<>(0);
         int weight;
-    }
+
+/** What a receive is expected to bring. It starts at the most, and follows the replies, up at once and down by halves. */
+int replyWeight = weightOf(1 << 20);
+
+void noteReply(SqsAnswer answer) {
+replyWeight = Math.max(weightOf(answer.sizeBytes()), Math.ceilDiv(replyWeight, 2));
+}
+}
 
     private final NodeContext node;
     private final Map<Path, CallWindow> windows = new HashMap<>();
@@ -64,7 +71,11 @@ final class SqsCalls {
         this.node = node;
     }
 
-    void begin(
+    private static int weightOf(int bytes) {
+return Math.ceilDiv(bytes, BYTES_PER_WEIGHT);
+}
+
+void begin(
             Topic topic,
             SqsDesk.Client client,
             Kind kind,
@@ -153,13 +164,14 @@ final class SqsCalls {
                     || !node.cluster().versions().allows(SqsMessage.FIRST_VERSION)) {
                 take(SqsAnswer.of(SqsResult.UNAVAILABLE));
             } else if (kind.weight == 0) {
-                new Attempt(this, leader, null).send();
+                new Attempt(this, leader, null, 0).send();
             } else {
                 var path = new Path(topic.tenant(), leader.node, kind.isSend);
                 CallWindow window = windows.computeIfAbsent(path, _ -> new CallWindow());
                 if (window.weight < WINDOW_WEIGHT) {
-                    window.weight += kind.weight;
-                    new Attempt(this, leader, path).send();
+                    int weight = kind.isSend ? kind.weight : window.replyWeight;
+window.weight += weight;
+new Attempt(this, leader, path, weight).send();
                 } else {
                     window.line.add(this);
                 }
@@ -188,12 +200,14 @@ final class SqsCalls {
         private final Operation operation;
         private final Leader leader;
         private final @Nullable Path path;
+private final int weight;
         private final long sentTick = tick;
         private final long sentVersion = node.cluster().version();
         private int ticksSinceHandover;
         private boolean isAwaited = true;
 
-        Attempt(Operation operation, Leader leader, @Nullable Path path) {
+        Attempt(Operation operation, Leader leader, @Nullable Path path, int weight) {
+this.weight = weight;
             this.operation = operation;
             this.leader = leader;
             this.path = path;
@@ -209,7 +223,10 @@ final class SqsCalls {
             call.end();
             SqsAnswer answer = reply.answer();
             boolean isOfUse = isAwaited || (answer.result() == SqsResult.OK && !operation.kind.isHarmfulIfLate);
-            stopAwaiting();
+if (path != null && windows.get(path) instanceof CallWindow window) {
+window.noteReply(answer);
+}
+stopAwaiting();
             if (!isOfUse || operation.isDone) {
                 giveBack(operation.topic, answer.deliveries());
             } else if (answer.result() == SqsResult.UNAVAILABLE
@@ -240,7 +257,7 @@ final class SqsCalls {
 
         private void stopAwaiting() {
             if (isAwaited && path != null && windows.get(path) instanceof CallWindow window) {
-                window.weight -= operation.kind.weight;
+                window.weight -= weight;
                 while (window.weight < WINDOW_WEIGHT && !window.line.isEmpty()) {
                     window.line.remove().tryNow();
                 }

@@ -1,5 +1,7 @@
 package quire.simulator.scenarios;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -175,7 +177,30 @@ class SqsCallsTest extends QueueStory {
         }
     }
 
-    @Test
+    /** A link drops what waits beyond 32 MiB, and hot journals' entries with it. */
+@Test
+void largeMessagesAreAskedForAFewAtATime() {
+assertThat(repliesOnTheirWayAfterTheFirstTen(1 << 20)).isEqualTo(4);
+}
+
+@Test
+void smallMessagesAreAskedForManyAtATime() {
+assertThat(repliesOnTheirWayAfterTheFirstTen(0)).isBetween(50, 64);
+}
+
+private int repliesOnTheirWayAfterTheFirstTen(int paddingBytes) {
+queue.fill(80);
+deskOf(queue.leader()).attach(new SimulatedSqsHost(cluster, paddingBytes));
+var replies = new AtomicInteger();
+cluster.network().hold(sent -> sent.message() instanceof SqsMessage.Reply && replies.incrementAndGet() > 10);
+for (int i = 0; i < 80; i++) {
+var _ = deskOf(asked).receive(queue.topic(), new SqsDesk.Wanted(1, 1 << 20, HOUR_MILLIS, 0), PRESENT);
+}
+cluster.runFor(ofSeconds(1));
+return replies.get() - 10;
+}
+
+@Test
     void aLeaderThatIsCutOffDoesNotCallTheQueueEmpty() {
         assertThat(receive()).hasSize(1);
         SimulatedNode leader = queue.leader();
