@@ -117,10 +117,11 @@ public class SqsFuzzTest {
         }
     }
 
-    /** Writes the seeds into the folder that is named. */
+    /** Writes the seeds into the folder that is named. It also runs them, or instrumenting the server would count as a hang. */
     public static void fuzzerInitialize(String[] folder) throws IOException {
         for (int i = 0; i < SEEDS.size(); i++) {
             Files.writeString(Path.of(folder[0], "seed-" + i), SEEDS.get(i));
+fuzzerTestOneInput(SEEDS.get(i).getBytes(ISO_8859_1));
         }
     }
 
