@@ -121,7 +121,7 @@ public class SqsFuzzTest {
     public static void fuzzerInitialize(String[] folder) throws IOException {
         for (int i = 0; i < SEEDS.size(); i++) {
             Files.writeString(Path.of(folder[0], "seed-" + i), SEEDS.get(i));
-fuzzerTestOneInput(SEEDS.get(i).getBytes(ISO_8859_1));
+            fuzzerTestOneInput(SEEDS.get(i).getBytes(ISO_8859_1));
         }
     }
 

@@ -18,7 +18,9 @@ public record SimulatedSqsHost(SimulatedCluster cluster, int paddingBytes) imple
 
     private static final int MAX_CONTENT_CHARS = 50;
 
-public SimulatedSqsHost(SimulatedCluster cluster) { this(cluster, 0); }
+    public SimulatedSqsHost(SimulatedCluster cluster) {
+        this(cluster, 0);
+    }
 
     @Override
     public boolean areQuickToParse(List<BatchBytes> batches) {

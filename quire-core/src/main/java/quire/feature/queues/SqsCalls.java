@@ -54,13 +54,13 @@ final class SqsCalls {
         final ArrayDeque<Operation> line = new ArrayDeque<>(0);
         int weight;
 
-/** What a receive is expected to bring. It starts at the most, and follows the replies, up at once and down by halves. */
-int replyWeight = weightOf(1 << 20);
+        /** What a receive is expected to bring. It starts at the most, and follows the replies, up at once and down by halves. */
+        int replyWeight = weightOf(1 << 20);
 
-void noteReply(SqsAnswer answer) {
-replyWeight = Math.max(weightOf(answer.sizeBytes()), Math.ceilDiv(replyWeight, 2));
-}
-}
+        void noteReply(SqsAnswer answer) {
+            replyWeight = Math.max(weightOf(answer.sizeBytes()), Math.ceilDiv(replyWeight, 2));
+        }
+    }
 
     private final NodeContext node;
     private final Map<Path, CallWindow> windows = new HashMap<>();
@@ -72,10 +72,10 @@ replyWeight = Math.max(weightOf(answer.sizeBytes()), Math.ceilDiv(replyWeight, 2
     }
 
     private static int weightOf(int bytes) {
-return Math.ceilDiv(bytes, BYTES_PER_WEIGHT);
-}
+        return Math.ceilDiv(bytes, BYTES_PER_WEIGHT);
+    }
 
-void begin(
+    void begin(
             Topic topic,
             SqsDesk.Client client,
             Kind kind,
@@ -170,8 +170,8 @@ void begin(
                 CallWindow window = windows.computeIfAbsent(path, _ -> new CallWindow());
                 if (window.weight < WINDOW_WEIGHT) {
                     int weight = kind.isSend ? kind.weight : window.replyWeight;
-window.weight += weight;
-new Attempt(this, leader, path, weight).send();
+                    window.weight += weight;
+                    new Attempt(this, leader, path, weight).send();
                 } else {
                     window.line.add(this);
                 }
@@ -200,14 +200,14 @@ new Attempt(this, leader, path, weight).send();
         private final Operation operation;
         private final Leader leader;
         private final @Nullable Path path;
-private final int weight;
+        private final int weight;
         private final long sentTick = tick;
         private final long sentVersion = node.cluster().version();
         private int ticksSinceHandover;
         private boolean isAwaited = true;
 
         Attempt(Operation operation, Leader leader, @Nullable Path path, int weight) {
-this.weight = weight;
+            this.weight = weight;
             this.operation = operation;
             this.leader = leader;
             this.path = path;
@@ -223,10 +223,10 @@ this.weight = weight;
             call.end();
             SqsAnswer answer = reply.answer();
             boolean isOfUse = isAwaited || (answer.result() == SqsResult.OK && !operation.kind.isHarmfulIfLate);
-if (path != null && windows.get(path) instanceof CallWindow window) {
-window.noteReply(answer);
-}
-stopAwaiting();
+            if (path != null && windows.get(path) instanceof CallWindow window) {
+                window.noteReply(answer);
+            }
+            stopAwaiting();
             if (!isOfUse || operation.isDone) {
                 giveBack(operation.topic, answer.deliveries());
             } else if (answer.result() == SqsResult.UNAVAILABLE

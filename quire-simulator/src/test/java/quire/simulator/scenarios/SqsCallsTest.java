@@ -1,7 +1,5 @@
 package quire.simulator.scenarios;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import quire.broker.Host;
 import quire.feature.queues.QueueDesk;
@@ -178,29 +177,29 @@ class SqsCallsTest extends QueueStory {
     }
 
     /** A link drops what waits beyond 32 MiB, and hot journals' entries with it. */
-@Test
-void largeMessagesAreAskedForAFewAtATime() {
-assertThat(repliesOnTheirWayAfterTheFirstTen(1 << 20)).isEqualTo(4);
-}
+    @Test
+    void largeMessagesAreAskedForAFewAtATime() {
+        assertThat(repliesOnTheirWayAfterTheFirstTen(1 << 20)).isEqualTo(4);
+    }
 
-@Test
-void smallMessagesAreAskedForManyAtATime() {
-assertThat(repliesOnTheirWayAfterTheFirstTen(0)).isBetween(50, 64);
-}
+    @Test
+    void smallMessagesAreAskedForManyAtATime() {
+        assertThat(repliesOnTheirWayAfterTheFirstTen(0)).isBetween(50, 64);
+    }
 
-private int repliesOnTheirWayAfterTheFirstTen(int paddingBytes) {
-queue.fill(80);
-deskOf(queue.leader()).attach(new SimulatedSqsHost(cluster, paddingBytes));
-var replies = new AtomicInteger();
-cluster.network().hold(sent -> sent.message() instanceof SqsMessage.Reply && replies.incrementAndGet() > 10);
-for (int i = 0; i < 80; i++) {
-var _ = deskOf(asked).receive(queue.topic(), new SqsDesk.Wanted(1, 1 << 20, HOUR_MILLIS, 0), PRESENT);
-}
-cluster.runFor(ofSeconds(1));
-return replies.get() - 10;
-}
+    private int repliesOnTheirWayAfterTheFirstTen(int paddingBytes) {
+        queue.fill(80);
+        deskOf(queue.leader()).attach(new SimulatedSqsHost(cluster, paddingBytes));
+        var replies = new AtomicInteger();
+        cluster.network().hold(sent -> sent.message() instanceof SqsMessage.Reply && replies.incrementAndGet() > 10);
+        for (int i = 0; i < 80; i++) {
+            var _ = deskOf(asked).receive(queue.topic(), new SqsDesk.Wanted(1, 1 << 20, HOUR_MILLIS, 0), PRESENT);
+        }
+        cluster.runFor(ofSeconds(1));
+        return replies.get() - 10;
+    }
 
-@Test
+    @Test
     void aLeaderThatIsCutOffDoesNotCallTheQueueEmpty() {
         assertThat(receive()).hasSize(1);
         SimulatedNode leader = queue.leader();
