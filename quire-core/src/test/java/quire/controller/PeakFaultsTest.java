@@ -66,6 +66,31 @@ class PeakFaultsTest {
         run.assertAsBefore();
     }
 
+    /** Nothing may make a fragile client change nodes, so the node can shed only what it follows. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aSlowLeaderOfPinnedPartitionsIsShownAsOverloadedAndThenNothingMoves(int seed) {
+        var run = new Run(seed);
+        run.cluster.markFragile(_ -> true);
+        double usual = run.traffic.speeds.getOrDefault(1, 1.0);
+        // With a rise in load, or it would be demoted.
+        run.multiplyLoad(0.5);
+        run.cluster.run(40);
+        run.multiplyLoad(2);
+        run.traffic.speeds.put(1, 0.38);
+
+        run.cluster.run(90);
+        assertThat(run.cluster.node(1).health()).isEqualTo(NodeHealth.OVERLOADED);
+        run.cluster.commits.clear();
+        run.cluster.run(300);
+        assertThat(run.cluster.moves()).hasSizeLessThan(5);
+
+        run.traffic.speeds.put(1, usual);
+        run.cluster.run(RECOVERY_SECONDS);
+        assertThat(run.cluster.handovers).isEmpty();
+        run.assertAsBefore();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {6, 9, 30})
     void aDeadNodesJournalsOfEachKindAreSharedAmongFourNodes(int nodes) {
@@ -95,7 +120,7 @@ class PeakFaultsTest {
         final Random random;
         final int nodes;
         final ModelCluster cluster;
-        private final ModelTraffic traffic;
+        final ModelTraffic traffic;
         private final List<String> story = new ArrayList<>();
         private final List<Integer> leaders;
         private final double[] work;

@@ -40,8 +40,8 @@ final class NodeCapacity {
     private static final double FIRST_PAUSE_SECONDS = 3;
     private static final double LONGEST_PAUSE_SECONDS = 3600;
 
-    /** After so long with its full share, a node's next trouble is a new one. */
-    private static final double RELAPSE_SECONDS = 30;
+    /** A trial has been passed after so long, and the node's next trouble is a new one. */
+    private static final double TRIAL_SECONDS = 60;
 
     /** A node that still carries so much of what it did at the last cut has been unable to shed. */
     private static final double UNSHED = 0.85;
@@ -63,9 +63,12 @@ final class NodeCapacity {
     private double lateness = 1;
     private double lateSeconds;
     private double onTimeSeconds;
+    private double secondsSinceRaise = TRIAL_SECONDS;
+
+    /** Where the last failed trial left it, and how long it stays there. Up to that figure, it returns from other trouble at once. */
+    private int pausePercent;
+
     private double pauseSeconds = FIRST_PAUSE_SECONDS;
-    private double fullSeconds;
-    private boolean isOnTrial;
     private double carriedAtCut;
 
     /** @param known from the node's row, so that a new controller goes on where the last one was */
@@ -83,7 +86,10 @@ final class NodeCapacity {
     void observe(double[] ratios, double seconds, double carried, Cause cause) {
         double latest = Math.min(Arrays.stream(ratios).max().orElse(1), LATEST);
         lateness += SMOOTHING * (latest - lateness);
-        fullSeconds = percent == FULL ? fullSeconds + seconds : 0;
+        secondsSinceRaise += seconds;
+        if (percent == FULL && !isOnTrial()) {
+            forgetTrials();
+        }
         if (isLate()) {
             onTimeSeconds = 0;
             lateSeconds += seconds * Math.max(0, Math.min(latest, lateness) - 1) / (LATE - 1);
@@ -97,13 +103,18 @@ final class NodeCapacity {
         // look near.
         double mean = Arrays.stream(ratios).average().orElse(1);
         double credit = Math.clamp((ON_TIME - mean) / (ON_TIME - 1), -MOST_CREDIT, MOST_CREDIT);
-        onTimeSeconds += credit * seconds * (isOnTrial && carried < fraction() - LEAD ? UNTRIED_SECOND : 1);
+        onTimeSeconds += credit * seconds * (isOnTrial() && carried < fraction() - LEAD ? UNTRIED_SECOND : 1);
         onTimeSeconds = Math.max(-STEP_SECONDS, onTimeSeconds);
         isSaturated &= !isOnTime() && lateSeconds != 0;
-        if (percent < FULL && onTimeSeconds >= (isOnTrial ? STEP_SECONDS : pauseSeconds)) {
-            isOnTrial = true;
-            set(percent + STEP, "keeps up");
+        double wait = percent == pausePercent ? pauseSeconds : isOnTrial() ? STEP_SECONDS : FIRST_PAUSE_SECONDS;
+        if (percent < FULL && onTimeSeconds >= wait) {
+            secondsSinceRaise = 0;
+            set(percent < pausePercent ? Math.min(percent + STEP, pausePercent) : percent + STEP, "keeps up");
         }
+    }
+
+    private boolean isOnTrial() {
+        return secondsSinceRaise < TRIAL_SECONDS;
     }
 
     private void cut(double carried, Cause cause) {
@@ -121,18 +132,17 @@ final class NodeCapacity {
 
     /** For a second in which it is too slow to be a replica. On its return, a full share might make it as slow as before. */
     void noteFault(String phrase) {
-        lower(isOnTrial ? percent / 2 : HALF, phrase);
+        lower(isOnTrial() ? percent / 2 : HALF, phrase);
         suspend();
     }
 
     private void lower(int most, String reason) {
-        if (isOnTrial) {
-            pauseSeconds = fullSeconds > RELAPSE_SECONDS
-                    ? FIRST_PAUSE_SECONDS
-                    : Math.min(2 * pauseSeconds, LONGEST_PAUSE_SECONDS);
-        }
-        isOnTrial = false;
         set(Math.min(percent, most), reason);
+        if (isOnTrial()) {
+            pausePercent = percent;
+            pauseSeconds = Math.min(2 * pauseSeconds, LONGEST_PAUSE_SECONDS);
+        }
+        secondsSinceRaise = TRIAL_SECONDS;
     }
 
     /** For a second whose delays say nothing about the node's own capacity. */
@@ -154,9 +164,14 @@ final class NodeCapacity {
 
     private void startAfresh(int newPercent, String reason) {
         suspend();
-        isOnTrial = false;
-        pauseSeconds = FIRST_PAUSE_SECONDS;
+        forgetTrials();
         set(newPercent, reason);
+    }
+
+    private void forgetTrials() {
+        secondsSinceRaise = TRIAL_SECONDS;
+        pausePercent = 0;
+        pauseSeconds = FIRST_PAUSE_SECONDS;
     }
 
     private void set(int wanted, String reason) {
