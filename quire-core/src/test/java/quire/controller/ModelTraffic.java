@@ -296,10 +296,10 @@ final class ModelTraffic {
         return new Commits(batches, (long) (batches * (delays[row.leader()] + slowest + sending + paced)));
     }
 
-    /** A queue's: short until the node is nearly full. Past that, producers are held back, and it grows no longer. */
+    /** A queue's: short until the node is nearly full. Past that, producers are held back, and it grows little more. */
     private double delayMicros(int node) {
         boolean isFull = replaying.contains(node) || (narrow.contains(node) && held(node) > 0);
-        return 3000 / Math.max(0.02, isFull ? 0 : 1 - busy(node)) * noise();
+        return 3000 / Math.max(0.02, isFull ? 0 : 1 - busy(node)) * noise() * (holdsBack ? Math.max(1, busy(node)) : 1);
     }
 
     /** Leading is three fifths of the work. A node that hardly runs is busy with nothing to do. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.parallel.Execution;
@@ -64,6 +65,21 @@ class PeakFaultsTest {
 
         assertThat(run.cluster.handovers).isEmpty();
         run.assertAsBefore();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void aNodeThatIsFarWeakerShedsLoadEvenInAFullCluster(int seed) {
+        var run = new Run(seed);
+        run.multiplyLoad(2.3);
+        run.cluster.run(10);
+        assertThat(run.cluster.node(1).health()).isEqualTo(NodeHealth.OVERLOADED);
+
+        run.traffic.speeds.compute(1, (_, usual) -> 0.3 * Objects.requireNonNull(usual));
+        run.cluster.run(40);
+
+        assertThat(run.traffic.led(1)).isLessThan(0.7 * run.traffic.led(2));
+        assertThat(run.cluster.isRelieved(1)).isTrue();
     }
 
     /** Nothing may make a fragile client change nodes, so the node can shed only what it follows. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,8 +33,10 @@ public final class CapacityTable {
     /** A load that fills the cluster for longer is its usual one, and excuses no node's fault. */
     private static final double LONGEST_SURGE_SECONDS = 60;
 
-    /** In shares. A node with less and no queue, as one that is new or was slow, has room even in a full cluster. */
+    /** In shares. A node with less that is quick, as one that is new or was slow, has room even in a full cluster. */
     private static final double UNDERUSED = 0.75;
+
+    private static final double FAR_LATER = 2.5;
 
     private final Readings readings;
     private final Map<Integer, NodeCapacity> capacities = new HashMap<>();
@@ -77,8 +80,9 @@ public final class CapacityTable {
         return capacities.get(node) instanceof NodeCapacity capacity && (capacity.isLate() || capacity.isSaturated());
     }
 
-    public boolean hasRoom(int node) {
-        return !isLate(node) && !full.contains(node);
+    /** Whether it is as full as the rest of a full cluster. */
+    public boolean isFull(int node) {
+        return full.contains(node);
     }
 
     public boolean isSaturated(int node) {
@@ -108,11 +112,15 @@ public final class CapacityTable {
         capacityOf(node).reset();
     }
 
-    /** @param held each node's journals */
+    /**
+     * @param held each node's journals
+     * @param carriesLessThanMost in bytes, whatever it was offered
+     */
     void review(
             Topology topology,
             Map<Integer, List<JournalRow>> held,
             Function<NodeInfo, NodeHealthHistory> histories,
+ Predicate<NodeInfo> carriesLessThanMost,
             double seconds) {
         capacities.keySet().retainAll(topology.nodes().keySet());
         members.keySet().retainAll(topology.nodes().keySet());
@@ -128,7 +136,7 @@ public final class CapacityTable {
             }
         }
         for (NodeInfo node : topology.nodes().values()) {
-            review(node, held.getOrDefault(node.id(), List.of()), histories.apply(node), lateFollowers, seconds);
+            review(node, held.getOrDefault(node.id(), List.of()), histories.apply(node), lateFollowers, carriesLessThanMost, seconds);
         }
     }
 
@@ -140,11 +148,15 @@ public final class CapacityTable {
         fullSeconds = isClusterFull() ? fullSeconds + seconds : 0;
         full.clear();
         topology.nodes().keySet().stream()
-                .filter(id -> isClusterFull() && (readings.hasQueue(id) || !(carried.applyAsDouble(id) < UNDERUSED)))
+                .filter(id -> isClusterFull() && !(carried.applyAsDouble(id) < UNDERUSED && isQuick(id)))
                 .forEach(full::add);
         if (isClusterFull() != wasFull) {
             LOG.info(wasFull ? "The nodes have room again" : "All nodes are full, so no load is moved between them");
         }
+    }
+
+    private boolean isQuick(int id) {
+        return !readings.hasQueue(id) || readings.ratioAsFollower(id) < 1;
     }
 
     private void review(
@@ -152,6 +164,7 @@ public final class CapacityTable {
             List<JournalRow> held,
             NodeHealthHistory history,
             Set<Integer> lateFollowers,
+ Predicate<NodeInfo> carriesLessThanMost,
             double seconds) {
         int id = node.id();
         NodeCapacity capacity = capacityOf(node);
@@ -159,12 +172,19 @@ public final class CapacityTable {
         if (node.isRunning() && condition.isSlowReplica()) {
             capacity.noteFault(condition.phrase());
         }
-        if (!node.mayLead() || condition.isSlowReplica() || full.contains(id)) {
+        if (!node.mayLead() || condition.isSlowReplica()) {
             caughtUp.remove(id);
             capacity.suspend();
             return;
         }
         double[] ratios = latenessOf(node, held, lateFollowers);
+        if (full.contains(id)) {
+            // Full nodes take turns at being the latest. Only one that is far later, and gets less done, is weaker than the rest.
+            boolean isWeak = Arrays.stream(ratios).anyMatch(ratio -> ratio > FAR_LATER) && carriesLessThanMost.test(node);
+            if (!isWeak) {
+                Arrays.setAll(ratios, index -> Math.min(ratios[index], NodeCapacity.ON_TIME));
+            }
+        }
         // Cold code, and work that it does for another node or to become a replica, will pass by themselves.
         if (Arrays.stream(ratios).anyMatch(ratio -> ratio > NodeCapacity.LATE)
                 && (readings.isWarmingUp(id) || hasPassingWork(id, held))) {

@@ -149,7 +149,7 @@ public final class HealthTable {
                 historyOf(node).observe(signs, certain, seconds, !isLate, isOnFullLink && !isNarrow);
             }
         }
-        capacities.review(topology, held, this::historyOf, seconds);
+        capacities.review(topology, held, this::historyOf, node -> carriesLessThanMost(node, topology), seconds);
         readings.beginSecond(topology);
     }
 

@@ -16,7 +16,7 @@ final class NodeCapacity {
     private static final Logger LOG = LoggerFactory.getLogger(NodeCapacity.class);
 
     /** Multiples of what its peers take. No second counts for more than the last, so that one pause is never enough. */
-    private static final double ON_TIME = 1.2;
+    static final double ON_TIME = 1.2;
 
     static final double LATE = 1.75;
     static final double LATEST = 4;
@@ -202,7 +202,7 @@ final class NodeCapacity {
 
     Strain strain(boolean isClusterFull) {
         NodeHealth health;
-        if (isClusterFull || (isSaturated && isStuck)) {
+        if (isSaturated ? isStuck : isClusterFull) {
             health = NodeHealth.OVERLOADED;
         } else if (isSaturated) {
             health = NodeHealth.SATURATED;

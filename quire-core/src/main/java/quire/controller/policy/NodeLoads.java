@@ -102,12 +102,12 @@ final class NodeLoads {
         return burden(row, cost) + shareOf(journals[row.id()]);
     }
 
-    /** Whether a move would give more work to a node that has no room for it. */
+    /** Whether a move would give more work to a node that has no room for it. A full node has room only beside a saturated one. */
     boolean overloadsReceiver(JournalRow from, JournalRow to) {
         for (int node : to.replicas()) {
             boolean gains =
                     !from.replicas().contains(node) || (node == to.preferredLeader() && node != from.preferredLeader());
-            if (gains && !capacities.hasRoom(node)) {
+            if (gains && (capacities.isLate(node) || (capacities.isFull(node) && !hasSaturatedNode(from)))) {
                 return true;
             }
         }
