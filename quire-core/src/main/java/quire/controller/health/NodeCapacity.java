@@ -69,6 +69,7 @@ final class NodeCapacity {
     private int pausePercent;
 
     private double pauseSeconds = FIRST_PAUSE_SECONDS;
+    private int cutPercent;
     private double carriedAtCut;
 
     /** @param known from the node's row, so that a new controller goes on where the last one was */
@@ -137,8 +138,11 @@ final class NodeCapacity {
     }
 
     private void lower(int most, String reason) {
+        // A node that is only just too weak for its last step may take minutes to show it.
+        boolean hasFailedTrial = isOnTrial() || (percent > Math.max(pausePercent, cutPercent) && percent < FULL);
         set(Math.min(percent, most), reason);
-        if (isOnTrial()) {
+        cutPercent = percent;
+        if (hasFailedTrial) {
             pausePercent = percent;
             pauseSeconds = Math.min(2 * pauseSeconds, LONGEST_PAUSE_SECONDS);
         }
