@@ -24,3 +24,44 @@ with the two sets that kept such a node from taking pinned ones back; the questi
 
 `NodeHealthHistory` keeps its evidence and its excuses unchanged, so that no sick node is demoted later. One exception is new: for the first minute in which all nodes are full, that load isn't learnt as one that a node has borne.
 Otherwise the weakest node was demoted while it worked off its backlog.
+
+## In the model
+
+`PeakFaultsTest`, 32 seeds, on 6 to 15 nodes of unequal speed. "Behind" counts the seconds in which some hot partition lags by over 1 s. Each row but the first two leaves one change out.
+They were measured before a far weaker node was relieved in a full cluster. With every change, 120 seeds of each schedule passed.
+
+| | two faults: not as before in a minute | behind, mean and worst | moves | threefold overload: not as before | moves |
+|---|--:|--:|--:|--:|--:|
+| The policy of 0.3.0 | 27 | 36; 116 | 176 | 5 | 15 |
+| All changes | 0 | 19; 83 | 141 | 0 | 5 |
+| Accepted load, not demand | 0 | 21; 102 | 149 | 0 | 5 |
+| No check of a move's receivers | 0 | 22; 111 | 174 | 0 | 14 |
+| Never counting the cluster as full | 0 | 20; 89 | 144 | 3 | 27 |
+| Journals shared out by total weight | 0 | 21; 81 | 144 | 0 | 5 |
+
+So the trial does most, and each of the others takes about a tenth off the lag or the moves. On 30 nodes, a dead node's ten quiet journals went 5 and 5 by total weight, and go 3, 3, 2 and 2 by kind.
+
+## On real nodes
+
+Six nodes in three zones on four cores, with TLS, 2,000 tenants on their own connections and 55,000 messages a second. Five such clusters ran side by side on 32 cores, first on 0.3.0 and then on this source.
+**That was about all they could carry, and not 65% of it:** nearly every second missed the latency limits on both builds. The host also held 0.3.0's cores back for 67 core-seconds, against 4.
+The new build has the data path's other changes too, so the shares are this decision's, and the lags only partly.
+
+| | 0.3.0 | now |
+|---|---|---|
+| Node 2 has half its CPU for 50 s, and restarts. It then holds, of a share | 3%, 4%; a third run didn't finish | 96%, 92%, 93% |
+| Hot partitions' worst lag meanwhile | 42, 29, 42 s | 12, 10, 21 s |
+| Then its zone's other node slows. Their lag a minute later | 52, 27 s | 0.3, 0.4, 0.3 s |
+| Half the CPU for 60 s. What it holds about 20 s later (one run) | 3% | 82% |
+| Two slow disks, then half of a third node's CPU. Quiet p99 in the median second, and the worst lag (one run) | 547 ms; 16 s | 207 ms; 14 s |
+| 200,000 a second more for 30 s (one run) | No further cut, with one node idle already | **One node was cut to 38%** |
+
+**What is missed.**
+- In the surge the followers' queues passed 50 ms only at first, so the cluster counted as full for just 11 s, and its latest node was then cut. Whether that node was really weaker isn't known.
+- A node that slows in a nearly full cluster was first cut after about 20 s, and its partitions fell up to 25 s behind.
+- An earlier build cut nobody in a full cluster. A node with half its CPU then acknowledged five to eight times later than its peers for 40 s, with no relief. Hence the exception for a node that is far later and gets less done.
+
+## A lead on late demotions for broken links
+
+A node that nobody could dial was once demoted 4.3 s after a new controller took over, against under 0.5 s in most strikes. That fits the 3.5 s for which a link that clients fill is excused. On starved cores we saw such a node
+report that its replies were queued, on a network with no limit, and its own unanswered probes supply the other half of that excuse. Eighteen further strikes didn't repeat the delay, and the rule is unchanged.
