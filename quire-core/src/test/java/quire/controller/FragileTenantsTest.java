@@ -127,12 +127,35 @@ class FragileTenantsTest {
     @Test
     void aHandoverToEvenOutLeadersIsCalledOffIfItsJournalIsPinnedMeanwhile() {
         var cluster = new ModelCluster(3, 600, 1);
-        cluster.traffic.heat(hotSet(cluster, 0, 600), 0, TRAFFIC);
-        cluster.stop(1);
-        cluster.run(310);
-        cluster.start(1);
+        JournalRow due = awaitHandoverAfterALongAbsence(cluster);
 
-        pinWhenAHandoverIsDue(cluster, HOT, 600);
+        cluster.markFragile(tenant -> cluster.journalOf(cluster.partitionsOf(tenant).getFirst()).id() == due.id());
+        cluster.run(60);
+
+        assertThat(cluster.journals().get(due.id()).leader()).isEqualTo(due.leader());
+        assertThat(cluster.journals(QUIET)).filteredOn(row -> row.leader() == 1).hasSize(10);
+    }
+
+    @Test
+    void aHandoverThatIsCalledOffAndStillNeededIsNotChosenAndCalledOffForEver() {
+        var cluster = new ModelCluster(3, 600, 1);
+        awaitHandoverAfterALongAbsence(cluster);
+
+        cluster.markFragile(_ -> true);
+        cluster.run(60);
+
+        assertThat(cluster.journals()).noneMatch(JournalRow::awaitsPreferredLeader);
+    }
+
+    private static JournalRow awaitHandoverAfterALongAbsence(ModelCluster cluster) {
+        cluster.stop(1);
+        cluster.run(330);
+        cluster.start(1);
+        for (int second = 0; cluster.journals(QUIET).stream().noneMatch(JournalRow::awaitsPreferredLeader); second++) {
+            assertThat(second).isLessThan(120);
+            cluster.run(1);
+        }
+        return cluster.journals(QUIET).stream().filter(JournalRow::awaitsPreferredLeader).findFirst().orElseThrow();
     }
 
     private static void pinWhenAHandoverIsDue(ModelCluster cluster, JournalKind kind, int tenants) {

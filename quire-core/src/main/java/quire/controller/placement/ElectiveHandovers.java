@@ -34,7 +34,7 @@ final class ElectiveHandovers {
         leaderByJournal
                 .entrySet()
                 .removeIf(chosen -> !isDue(pending.topology().journal(chosen.getKey()), chosen.getValue()));
-        for (int journal : leaderByJournal.keySet()) {
+        for (int journal : List.copyOf(leaderByJournal.keySet())) {
             JournalRow row = pending.topology().journal(journal);
             if (!isPinned.test(row)) {
                 continue;
@@ -43,6 +43,8 @@ final class ElectiveHandovers {
                 mover.callOffUnlessNeeded(row, pending);
             } else {
                 pending.put(row.withPreferredLeader(row.leader()));
+                // It may be chosen again in this commit, pinned as it is, if no other will do.
+                leaderByJournal.remove(journal);
             }
         }
     }
