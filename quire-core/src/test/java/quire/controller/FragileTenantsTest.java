@@ -129,7 +129,8 @@ class FragileTenantsTest {
         var cluster = new ModelCluster(3, 600, 1);
         JournalRow due = awaitHandoverAfterALongAbsence(cluster);
 
-        cluster.markFragile(tenant -> cluster.journalOf(cluster.partitionsOf(tenant).getFirst()).id() == due.id());
+        cluster.markFragile(tenant ->
+                cluster.journalOf(cluster.partitionsOf(tenant).getFirst()).id() == due.id());
         cluster.run(60);
 
         assertThat(cluster.journals().get(due.id()).leader()).isEqualTo(due.leader());
@@ -155,7 +156,10 @@ class FragileTenantsTest {
             assertThat(second).isLessThan(120);
             cluster.run(1);
         }
-        return cluster.journals(QUIET).stream().filter(JournalRow::awaitsPreferredLeader).findFirst().orElseThrow();
+        return cluster.journals(QUIET).stream()
+                .filter(JournalRow::awaitsPreferredLeader)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static void pinWhenAHandoverIsDue(ModelCluster cluster, JournalKind kind, int tenants) {

@@ -120,7 +120,7 @@ public final class CapacityTable {
             Topology topology,
             Map<Integer, List<JournalRow>> held,
             Function<NodeInfo, NodeHealthHistory> histories,
- Predicate<NodeInfo> carriesLessThanMost,
+            Predicate<NodeInfo> carriesLessThanMost,
             double seconds) {
         capacities.keySet().retainAll(topology.nodes().keySet());
         members.keySet().retainAll(topology.nodes().keySet());
@@ -136,7 +136,13 @@ public final class CapacityTable {
             }
         }
         for (NodeInfo node : topology.nodes().values()) {
-            review(node, held.getOrDefault(node.id(), List.of()), histories.apply(node), lateFollowers, carriesLessThanMost, seconds);
+            review(
+                    node,
+                    held.getOrDefault(node.id(), List.of()),
+                    histories.apply(node),
+                    lateFollowers,
+                    carriesLessThanMost,
+                    seconds);
         }
     }
 
@@ -164,7 +170,7 @@ public final class CapacityTable {
             List<JournalRow> held,
             NodeHealthHistory history,
             Set<Integer> lateFollowers,
- Predicate<NodeInfo> carriesLessThanMost,
+            Predicate<NodeInfo> carriesLessThanMost,
             double seconds) {
         int id = node.id();
         NodeCapacity capacity = capacityOf(node);
@@ -179,8 +185,10 @@ public final class CapacityTable {
         }
         double[] ratios = latenessOf(node, held, lateFollowers);
         if (full.contains(id)) {
-            // Full nodes take turns at being the latest. Only one that is far later, and gets less done, is weaker than the rest.
-            boolean isWeak = Arrays.stream(ratios).anyMatch(ratio -> ratio > FAR_LATER) && carriesLessThanMost.test(node);
+            // Full nodes take turns at being the latest. Only one that is far later, and gets less done, is weaker than
+            // the rest.
+            boolean isWeak =
+                    Arrays.stream(ratios).anyMatch(ratio -> ratio > FAR_LATER) && carriesLessThanMost.test(node);
             if (!isWeak) {
                 Arrays.setAll(ratios, index -> Math.min(ratios[index], NodeCapacity.ON_TIME));
             }
