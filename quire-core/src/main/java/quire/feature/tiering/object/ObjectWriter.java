@@ -98,7 +98,8 @@ public final class ObjectWriter {
         }
     }
 
-    private void endExtent() {
+    /** The next batch begins another extent, even if it follows the last. */
+    public void endExtent() {
         endBlock();
         if (blocks.size() > 1) {
             Extent first = blocks.getFirst();

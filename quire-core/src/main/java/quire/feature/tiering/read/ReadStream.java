@@ -81,12 +81,13 @@ final class ReadStream {
     List<CommittedBatch> take(int maxBytes) {
         List<CommittedBatch> batches = new ArrayList<>();
         long limit = takenBytes + maxBytes;
+        long end = piece.endOffset();
         while (ahead.peek() instanceof Part next && next.batches().state() == Future.State.SUCCESS) {
             for (CommittedBatch batch : next.batches().resultNow()) {
                 if (batch.endOffset() <= offset) {
                     continue;
                 }
-                if (takenBytes + batch.bytes().length() > limit && !batches.isEmpty()) {
+                if ((takenBytes + batch.bytes().length() > limit || offset >= end) && !batches.isEmpty()) {
                     return batches;
                 }
                 batches.add(batch);

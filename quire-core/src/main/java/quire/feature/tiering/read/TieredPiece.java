@@ -17,6 +17,11 @@ record TieredPiece(String tenant, ReplicaView replica, PieceKey key) {
         return replica.localStart(key.pieceId());
     }
 
+    /** A restored piece may end before its extents do, and nothing tells which of the later messages were aborted. */
+    long endOffset() {
+        return Math.max(localStart(), replica.state().nextOffset(key.pieceId()));
+    }
+
     boolean retains(long offset) {
         return key.in(replica.state()) instanceof PieceView piece && piece.startOffset() <= offset;
     }

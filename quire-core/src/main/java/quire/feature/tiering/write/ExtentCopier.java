@@ -115,6 +115,10 @@ final class ExtentCopier {
     private CompletableFuture<Void> copy(Extent extent) {
         long from = retainedFrom(extent);
         offset = from;
+        // A restored map may list batches beyond a piece's end. Its last extent must go on ending where it does.
+        if (writer != null && from == term.state.nextOffset(extent.piece().pieceId())) {
+            writer.endExtent();
+        }
         return term.repeat(() -> offset >= extent.span().endOffset()
                 ? completedFuture(false)
                 : copySome(extent).thenCompose(hasCopied -> {

@@ -246,6 +246,24 @@ class TierReaderTest {
         assertThat(journal.reader.warnings()).isEmpty();
     }
 
+    /** A pass of release 0.3.0 could join a restored piece's last extent with what the backup's map listed after it. */
+    @Test
+    void nothingIsServedBeyondAPiecesEndThoughItsLastBlockGoesOn() {
+        journal.write(ORDERS, 1, 10, 1, 0);
+        journal.uploadAndEvict();
+        CommittedBatch last = journal.batchesOf(ORDERS).getLast();
+        BatchBytes lost = BatchBytes.around(new byte[10], 1, 0);
+        lost.stamp(last.endOffset(), 1);
+        var writer = new ObjectWriter(journal.nextName(), BLOCK_BYTES);
+        writer.add(journal.keyOf(ORDERS), last);
+        writer.add(journal.keyOf(ORDERS), new CommittedBatch(ORDERS, last.timeMillis(), last.bytes().length(), lost));
+        ObjectWriter.Written joined = writer.finish();
+        journal.await(joined.object().upload(journal.bucket));
+        journal.replaceRuns(0, joined.extents().stream(), 3);
+
+        assertThat(encoded(journal.await(journal.read("acme", ORDERS, 0, 1000)))).isEqualTo(encoded(List.of(last)));
+    }
+
     @Test
     void aReadThatATrimOvertakesGivesNothing() {
         writeEvenly(ORDERS, 1, 5, 10);
