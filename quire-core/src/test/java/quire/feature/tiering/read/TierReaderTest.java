@@ -256,12 +256,15 @@ class TierReaderTest {
         lost.stamp(last.endOffset(), 1);
         var writer = new ObjectWriter(journal.nextName(), BLOCK_BYTES);
         writer.add(journal.keyOf(ORDERS), last);
-        writer.add(journal.keyOf(ORDERS), new CommittedBatch(ORDERS, last.timeMillis(), last.bytes().length(), lost));
+        writer.add(
+                journal.keyOf(ORDERS),
+                new CommittedBatch(ORDERS, last.timeMillis(), last.bytes().length(), lost));
         ObjectWriter.Written joined = writer.finish();
         journal.await(joined.object().upload(journal.bucket));
         journal.replaceRuns(0, joined.extents().stream(), 3);
 
-        assertThat(encoded(journal.await(journal.read("acme", ORDERS, 0, 1000)))).isEqualTo(encoded(List.of(last)));
+        assertThat(encoded(journal.await(journal.read("acme", ORDERS, 0, 1000))))
+                .isEqualTo(encoded(List.of(last)));
     }
 
     @Test
