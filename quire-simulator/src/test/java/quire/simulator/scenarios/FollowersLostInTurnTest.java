@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import quire.model.metadata.NodeCondition;
 import quire.protocol.ReplicationMessage;
 import quire.simulator.SimulatedNetwork.Hold;
 import quire.simulator.SimulatedNode;
@@ -21,7 +22,10 @@ class FollowersLostInTurnTest extends OneJournalStory {
         orders.produce("two");
         cluster.runFor(ofMillis(2500));
 
-        assertThat(orders.leader()).isEqualTo(b);
+        // Which of them leads depends on whether the first is back in sync just before the verdict, or just after.
+        assertThat(orders.leader()).isIn(b, c);
+        assertThat(orders.inSync()).containsExactlyInAnyOrder(b, c);
+        assertThat(cluster.topology().conditionOf(a.id())).isEqualTo(NodeCondition.BROKEN_LINKS);
         orders.produce("three").awaitAcknowledged();
     }
 
