@@ -13,7 +13,6 @@ import quire.model.OffsetRange;
 import quire.spi.ReplicaView;
 import quire.storage.disk.SimulatedDisk.Access;
 
-/** {@link ReadChecker} compares what a scan gives with what a read does. */
 class BatchScanTest {
     private static final int PARTITIONS = 3;
     private static final int BATCHES = 8;
@@ -63,6 +62,19 @@ class BatchScanTest {
         return advice.name().equals(read.name())
                 && advice.position() <= read.position()
                 && read.position() + read.length() <= advice.position() + advice.length();
+    }
+
+    @Test
+    void aScanGivesWhatAReadDoesWhileTheStoreIsTrimmedAndRewritten() throws IOException {
+        var busy = new Workload(4);
+        for (int round = 0; round < 1000; round++) {
+            busy.run(5);
+            ModelledJournal journal = busy.journals.get(round % busy.journals.size());
+            long id = journal.somePartition(journal.history());
+            long next = journal.replica().state().nextOffset(id);
+            long from = busy.random.nextLong(Math.max(0, journal.replica().state().startOffset(id) - 2), next + 2);
+            journal.checker().checkScan(new OffsetRange(id, from, from + busy.random.nextLong(1, 30)), busy.random.nextInt(2000));
+        }
     }
 
     @Test

@@ -80,12 +80,12 @@ record ReadChecker(Replica replica, History committed) {
                     expected.get(i).bytes().array(), actual.get(i).bytes().array());
             assertEquals(info(expected.get(i)), info(actual.get(i)));
         }
-        checkScan(range, maxBytes, actual);
         return actual;
     }
 
-    /** With a buffer that some batches don't fit into. */
-    private void checkScan(OffsetRange range, int maxBytes, List<CommittedBatch> read) {
+    /** With a buffer that some batches don't fit into. Only for a disk that fails no call, since a scan then ends early. */
+    void checkScan(OffsetRange range, int maxBytes) throws IOException {
+        List<CommittedBatch> read = checkRead(range, maxBytes);
         List<List<CommittedBatch>> scanned = List.of(new ArrayList<>(), new ArrayList<>());
         var wanted = new ReplicaView.Wanted(range, maxBytes);
         replica.scan(List.of(wanted, wanted), ByteBuffer.allocate(400), (index, batch) -> {
