@@ -72,8 +72,11 @@ class BatchScanTest {
             ModelledJournal journal = busy.journals.get(round % busy.journals.size());
             long id = journal.somePartition(journal.history());
             long next = journal.replica().state().nextOffset(id);
-            long from = busy.random.nextLong(Math.max(0, journal.replica().state().startOffset(id) - 2), next + 2);
-            journal.checker().checkScan(new OffsetRange(id, from, from + busy.random.nextLong(1, 30)), busy.random.nextInt(2000));
+            long from =
+                    busy.random.nextLong(Math.max(0, journal.replica().state().startOffset(id) - 2), next + 2);
+            journal.checker()
+                    .checkScan(
+                            new OffsetRange(id, from, from + busy.random.nextLong(1, 30)), busy.random.nextInt(2000));
         }
     }
 
