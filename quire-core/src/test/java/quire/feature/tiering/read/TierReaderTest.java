@@ -333,13 +333,20 @@ class TierReaderTest {
         }
         roomy.writeRun(MapRunWriter.FAN_OUT);
 
-        var reads = LongStream.range(0, pieces)
-                .mapToObj(id -> roomy.read("tenant" + id % 100, id, 0, 1 << 20))
-                .toList();
+        // The memory for their results lets about so many be under way.
+        int atOnce = 96;
+        var lanes = new CompletableFuture<?>[atOnce];
+        Arrays.fill(lanes, completedFuture(null));
+        for (int id = 0; id < pieces; id++) {
+            long pieceId = id;
+            lanes[id % atOnce] = lanes[id % atOnce]
+                    .thenCompose(_ -> roomy.read("tenant" + pieceId / 5, pieceId, 0, 256 << 10))
+                    .thenAccept(batches -> assertThat(batches).isNotEmpty());
+        }
 
-        assertThat(roomy.runUntilDone(CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))))
-                .isLessThan(100);
-        assertThat(reads).allSatisfy(read -> assertThat(read.join()).isNotEmpty());
+        var all = CompletableFuture.allOf(lanes);
+        assertThat(roomy.runUntilDone(all)).isLessThan(100);
+        assertThat(all).isCompleted();
     }
 
     /** With blocks of 1 MiB and 50 ms for a round, fifteen blocks a round are 300 MB/s. */
