@@ -68,6 +68,7 @@ class ExpiryAndBackupsTest {
         SimulatedPartition back = restored(old, then);
         assertThat(texts(back)).containsExactly("the third order");
         back.produce("the fourth order").awaitAcknowledged();
+        back.cluster.runFor(ofSeconds(30));
         assertThat(texts(back)).containsExactly("the third order", "the fourth order");
     }
 
@@ -81,7 +82,10 @@ class ExpiryAndBackupsTest {
 
         SimulatedPartition back = restored(old, then);
         assertThat(back.produce("the second order").awaitAcknowledged()).isPositive();
+        back.cluster.runFor(ofSeconds(30));
+        assertThat(back.cluster.bucketWatch().stateAt(back.leader(), back.journal()).localBytes()).isZero();
         assertThat(texts(back)).containsExactly("the second order");
+        assertThat(back.leader().broker().status().warnings()).noneMatch(line -> line.contains("lost") || line.contains("bug"));
     }
 
     @ParameterizedTest
