@@ -83,9 +83,14 @@ class ExpiryAndBackupsTest {
         SimulatedPartition back = restored(old, then);
         assertThat(back.produce("the second order").awaitAcknowledged()).isPositive();
         back.cluster.runFor(ofSeconds(30));
-        assertThat(back.cluster.bucketWatch().stateAt(back.leader(), back.journal()).localBytes()).isZero();
+        assertThat(back.cluster
+                        .bucketWatch()
+                        .stateAt(back.leader(), back.journal())
+                        .localBytes())
+                .isZero();
         assertThat(texts(back)).containsExactly("the second order");
-        assertThat(back.leader().broker().status().warnings()).noneMatch(line -> line.contains("lost") || line.contains("bug"));
+        assertThat(back.leader().broker().status().warnings())
+                .noneMatch(line -> line.contains("lost") || line.contains("bug"));
     }
 
     @ParameterizedTest
