@@ -48,3 +48,7 @@ Where the second set's time went, over 40 s at 150,000 a second. The ninth decil
 - **The last machine was a slower one.** Its host took 3.1 cores, and it had been relieved of all hot load. Its quiet journals still had the slowest commits.
 - **Rounds made it worse.** With them the engine was never idle, and followers kept dropping out of sync. Without them none did. The hosts' load differed between the runs, so that is a sign and no proof.
 - **A wrong guess:** that hosts only delay waking a halted core. Spinning cores lost next to nothing while there was no traffic, but didn't help the relay.
+
+## Thirty nodes
+
+**The question.** With the new data path, where does the time go at the brief's size: 150,000 partitions, and 30,000 tenants with their own connections and groups? The rate is lowered if the relay can't carry it.
