@@ -250,7 +250,10 @@ public final class HoldingsExchange implements NodeService, GroupHoldings.Peers 
     /** A node that has just restarted can't speak for what it led before. */
     private boolean hasAnnouncedAllOf(JournalEpoch epoch) {
         return leaders.leaderOf(epoch) == self()
-                && node.cluster().topology().journal(epoch.journal()).isLedBy(node.config().self())
+                && node.cluster()
+                        .topology()
+                        .journal(epoch.journal())
+                        .isLedBy(node.config().self())
                 && isLoaded.test(epoch.journal())
                 && !provisional.containsKey(epoch.journal())
                 && holdings.due.isEmpty();
