@@ -221,9 +221,10 @@ class SqsTest {
         TestQueue queue = TestQueue.create(sqs, "many", "VisibilityTimeout", "600");
         IntStream.range(0, 500).parallel().forEach(_ -> queue.sendTen(0));
 
-        assertThat(IntStream.range(0, 500)
+        // The last receive of a round may get fewer than ten.
+        assertThat(IntStream.range(0, 32)
                         .parallel()
-                        .map(_ -> queue.receive(0).size())
+                        .flatMap(_ -> IntStream.generate(() -> queue.receive(0).size()).takeWhile(count -> count > 0))
                         .sum())
                 .isEqualTo(5000);
         assertThat(queue.counts()).containsExactly(0, 5000, 0);
