@@ -224,7 +224,8 @@ class SqsTest {
         // The last receive of a round may get fewer than ten.
         assertThat(IntStream.range(0, 32)
                         .parallel()
-                        .flatMap(_ -> IntStream.generate(() -> queue.receive(0).size()).takeWhile(count -> count > 0))
+                        .flatMap(_ -> IntStream.generate(() -> queue.receive(0).size())
+                                .takeWhile(count -> count > 0))
                         .sum())
                 .isEqualTo(5000);
         assertThat(queue.counts()).containsExactly(0, 5000, 0);
