@@ -1,7 +1,7 @@
 # The sustained rate with everything on
-<!-- index: Measurements | the baseline: 0.3.0 sustains about 35,000 messages a second on a node of four cores, with half of them idle -->
+<!-- index: Measurements | 0.3.0 sustains about 35,000 messages a second on a node of four cores, and the new data path 148,000 -->
 
-The target is 150,000 messages a second for each node of four cores. This is where the speed work starts.
+The target is 150,000 messages a second for each node of four cores. The baseline comes first, and then [the new data path](#the-new-data-path).
 
 Three such nodes ran on an otherwise idle 32-core AMD EPYC virtual machine, whose memory had been touched first. They had TLS, logins, 3,000 tenants with their own connections and groups,
 and MinIO over HTTPS. The builds took turns under one generator. Every message was verified, and no request to the bucket failed during a hold.
@@ -50,4 +50,25 @@ benchmarks/service --rate 35000 --quire LAUNCHER
 | 0.3.0 | 4.5, 4.6, 4.5 | 43, 52, 42 | 56.7, 53.6, 52.3 | 0.8, 0.9, 0.9 |
 | `a6e97662` | 4.7, 4.8, 4.8 | 56, 60, 63 | 54.3, 54.2, 54.0 | 1.1, 1.4, 1.3 |
 
-**The fixes cost something: the p99 is 1.39 times 0.3.0's, and the ranges don't overlap.** CPU is the same, but the collector pauses half as often again. That points to more allocation or more live objects, and wasn't traced.
+**The fixes cost something: the p99 is 1.39 times 0.3.0's, and the ranges don't overlap.** CPU is the same, but the collector pauses half as often again. That points to more allocation or more live objects, and wasn't traced then. [A later pair](../decisions/what-the-slowest-writes-wait-for.md#marking-cycles) didn't repeat it.
+
+## The new data path
+
+`d8555903` has a thread for every loop, batches and objects off the heap, the bucket's client on Netty, one reading back of each upload, and [nicer background threads](../decisions/what-the-slowest-writes-wait-for.md).
+The builds took turns on the same kind of machine, in this order, under the new build's generator. Every message was verified.
+There wasn't time for six searches, so three of the runs are at fixed rates. The new build's searches began at `--start-rate 125000`.
+
+| build | run | msgs/s a node | quiet ack p50; p99, ms | µs a message | cores a node | uploaded; evicted, MB/s |
+|---|---|--:|---|--:|--:|---|
+| 0.3.0 | search | 34,793 | 4.3; 35 | 48.0 | 1.67 | 110; 107 |
+| `d8555903` | search | **147,885** | 7.4; 33 | 23.3 | 3.45 | 462; 463 |
+| 0.3.0 | `--rate 50000` | over the limits | 5.8; 68 | 44.0 | 2.20 | 154; 158 |
+| `d8555903` | search | **147,885** | 6.8; 31 | 22.9 | 3.39 | 462; 462 |
+| 0.3.0 | `--rate 50000` | over the limits | 5.4; 110 | 42.8 | 2.14 | 156; 155 |
+| `d8555903` | `--rate 150000` | **fell behind**, at 131,753 | 23; 133 | 25.4 | 3.36 | 401; 407 |
+
+- Both searches gave the same figure since they take the same steps. Each held 164,000 for 60 s with a p99 of 55 and 50 ms, which is a miss, and then stepped down by a tenth. Both passed 150,000 for 10 s. **No run held 150,000 for 60 s within the limits.**
+- In the last run the host took 5.5% of the CPU, against at most 0.1% in the others. It also began its hold sooner, so the compiler still took 0.16 of a core, against 0.02. It was stopped after 18 s, with hot reads 20 s late. The two causes weren't told apart.
+
+**The cores bind now.** Of a node's 3.4, the client loops take 1.15, the engine 0.71, the hot links 0.55, the bucket 0.40, storage 0.29 and the flusher 0.24. The engine still waits for a core for 0.16 of the time.
+In a profile at 80,000, a third of all samples were in the kernel, which on loopback includes waking the receiver, and no method of ours had over 2%.
