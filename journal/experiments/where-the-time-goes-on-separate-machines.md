@@ -52,3 +52,42 @@ Where the second set's time went, over 40 s at 150,000 a second. The ninth decil
 ## Thirty nodes
 
 **The question.** With the new data path, where does the time go at the brief's size: 150,000 partitions, and 30,000 tenants with their own connections and groups? The rate is lowered if the relay can't carry it.
+
+Thirty machines of six cores and 24 of four ran 847b5630, with one group for each tenant. Their hosts were as overloaded.
+
+| | offered | carried | quiet ack p50; p99, ms | hot read p99, s | verified |
+|---|--:|--:|---|--:|---|
+| Relay, 30 s | 1,500,000 | 1,401,000 | 41; 501 | 14, behind | |
+| Relay, 30 s; five generators started too late | 475,000 | 467,000 | 18; 320 | 0.55 | |
+| **Quire, 100 s, with a node killed for 10 s** | 600,000 | all | **35; 315** | 1.8 | All 81 million |
+| Quire, 50 s | 1,500,000 | 1,066,000 | 93; 500 | 62, behind | All 113 million |
+
+So Quire's median is twice the limit and its p99 equals it, at a somewhat higher rate than the relay's. At the full rate it carries 0.76 of what the relay does. **Neither meets the service's limits here.**
+No quiet write waited over 2.9 s, the kill included. Hot writes waited up to 12 s, in a backlog that began 15 s before the kill and ended 10 s after it.
+
+Each machine's figures, for the 60 s before the kill and the 50 s at the full rate. The last of each three is the highest.
+
+| median; 90%; last | at 600,000 | at 1,500,000 |
+|---|---|---|
+| Cores computing, of six | 1.1; 1.3; 1.5 | 1.1; 1.4; 1.5 |
+| Cores in the kernel, with the tunnels | 1.9; 2.0; 2.2 | 1.9; 2.2; 2.3 |
+| Cores idle | 2.3; 2.6; 3.1 | 1.8; 2.3; 3.1 |
+| Cores that the host took | 0.65; 1.8; 3.5 | 1.0; 2.5; 3.4 |
+| The node's threads ran, cores | 1.6; 1.7; 2.0 | 1.6; 1.8; 2.0 |
+| They waited for a core, cores | 1.6; 2.2; 2.5 | 1.8; 2.5; 2.7 |
+| The engine ran | 0.34; 0.39; 0.41 | 0.34; 0.39; 0.48 |
+| It waited for a core | 0.27; 0.31; 0.34 | 0.27; 0.32; 0.36 |
+| Collecting, ms a second | 3; 12; 19 | 12; 27; 35 |
+| The disk was busy | 0.28; 0.30; 0.32 | 0.27; 0.32; 0.33 |
+| Sent, MB/s | 76; 84; 92 | 148; 173; 197 |
+| Flush p50, ms | 0.7; 1.3; 7.7 | 1.2; 4.0; 6.7 |
+| Commit p50, ms | 16; 30; 50 | 63; 114; 132 |
+| Commit p99, ms | 145; 284; 453 | 526; 1,817; 4,076 |
+
+- **The machines waited.** A node used 1.6 of its four cores at both rates, and no thread was near a whole one. A commit took 24 and 50 times as long as a flush. Threads waited for a core as long as they ran, though cores idled.
+- **The tail is that of the slowest hosts.** The last machine's commit p99 is 1.6 times the ninth decile's. A commit waits for three machines, so the slowest tenth hold up about a quarter of all journals.
+  Of the three with the slowest commits at 600,000, one had lost 1.75 cores, and two had already been made to shed hot load. Three generators lost 2 cores or more, which counts as delay too.
+- **Verdicts.** Eleven nodes were called saturated in three minutes, and two were demoted. The median node changed no in-sync set at 600,000, and 28 a minute at the full rate.
+
+**What stands in the way** is these hosts, by the relay's figures. They can't show whether Quire's 0.76 at the full rate comes from its windows or from its TLS and the groups' connections.
+The one lever that the table shows for Quire is to wake fewer threads for each commit, since every waking waits for the host.
