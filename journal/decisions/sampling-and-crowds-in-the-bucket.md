@@ -21,6 +21,6 @@ Every fetch that waited over 500 ms got `KAFKA_STORAGE_ERROR`, and its client as
 
 In `TierReaderTest`, 3,000 partitions of 20 extents are read 96 at a time. The last has its first batch after 62 rounds of GETs, or 882 if each reader may have 32 extents.
 That test first began all the reads together, and passed without the change, in 54 rounds: the queue of downloads was fair already. The harm came from read-ahead that ran before later reads were let in.
-The other two changes weren't measured by themselves.
+The other two changes weren't measured, and `benchmarks/bucket-speed crowd` has yet to give a figure for real clients.
 
 Joining neighbours' GETs would cut the total time too. It wasn't built. Aligned chunks in a cache would download up to 16 times the bytes when readers come in random order.
