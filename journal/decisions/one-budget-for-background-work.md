@@ -18,3 +18,23 @@ the starvation test behind that, `FollowerFeed`'s backlog window and `CatchUpBud
 
 **What stays.** `CatchUpReadCredits` and `LightReaders` are fixed shares, and are now the floor of backlogs. `RejoinPace` slows producers on a full link, which no
 pacing of background work can do, and [its simpler forms all failed](../bugs/replication/a-follower-never-gains-on-a-full-link.md) on real nodes.
+
+## Figures
+
+`bin/failover peak` with six nodes of two cores, TLS, and 2,000 tenants on their own connections. A node is killed, and started 10 s later.
+The machine was busy with other work. At 200,000 messages a second, fb46cb6d was just over the limits when calm, so 130,000 is taken as 65% of the sustained rate.
+
+| build | rate | calm quiet p99, ms | bad seconds after the start | quiet p99 then: median second, worst | all home after, s |
+|---|--:|--:|---|---|--:|
+| fb46cb6d | 200,000 | 56 | 26 of 36 | 59, 350 | 31 |
+| With the budget | 130,000 | 36 | 4 of 28 | 39, 238 | 27 |
+| The same again | 130,000 | 26 | 4 of 28 | 31, 103 | 28 |
+
+The first row has another rate, so these don't show the budget's gain by itself. In the second row, one bad second came while the node copied, and three as its journals went home.
+
+## Handing back
+
+Each quiet journal that moves has its tenants refused once, and they then find the new leader and log in. That made about 165 retries for each journal, and two moved in each second.
+The new process's first logins took 0.35 to 0.7 s. So hot journals now go first, and a busy quiet one has a second to itself.
+
+**What went wrong.** With hot journals first for every node, a straggler in `SlowNodeTest` ended up overloaded. A node that has lately been slow now gets its lightest first, as before.
