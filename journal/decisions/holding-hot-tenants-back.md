@@ -1,5 +1,5 @@
 # Holding hot tenants back in an overload
-<!-- index: Threads and CPU | a small window spares quiet tenants but costs a third of the ceiling; turns at reading weren't shown to be free. Neither is in the product -->
+<!-- index: Threads and CPU | a small window spares quiet tenants but costs a third of the ceiling; turns at reading gained nothing. Neither is in the product -->
 
 **Problem.** When hot tenants offer more than the nodes carry, quiet tenants' p99 rises severalfold. It should stay under 100 ms, and the ceiling should not fall.
 
@@ -27,6 +27,16 @@ and other large senders stand in line with their bytes still encrypted. The loop
 | 256 KiB | 4 MiB | 46 | 386 |
 
 The limit of 256 KiB has the three best delays, but also the two lowest rates, and the rows differ by little more than the seconds within a row do.
+
+A second trial switched four times through three settings, 6 s each, on three nodes of four cores, with 200,000 steady and 800,000 added:
+
+| bulk bytes in a round | quiet p99 in each turn, ms | MiB/s appended in each turn |
+|---|---|---|
+| No limit | 117, 90, 49, 88 | 368, 522, 497, 396 |
+| 512 KiB | 132, 81, 84, 69 | 570, 460, 461, 519 |
+| 256 KiB | 138, 155, 68, 46 | 533, 413, 400, 521 |
+
+That shows no gain, so it was left out. Without it, the median second's p99 is under 100 ms in most turns, but not in all.
 
 **A wrong guess** was that the front-end loop is what saturates. It was under half busy, and a node used about 1.4 of its two cores.
 Half of a quiet write's p99 passed between its admission and its commit.

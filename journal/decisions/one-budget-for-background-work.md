@@ -32,6 +32,16 @@ The machine was busy with other work. At 200,000 messages a second, fb46cb6d was
 
 The first row has another rate, so these don't show the budget's gain by itself. In the second row, one bad second came while the node copied, and three as its journals went home.
 
+**Beside 0.3.0,** there is one trial of each at 130,000, taken while the machine was so busy that both missed the limits when calm. So their bad seconds say nothing.
+This build also had [turns at reading](holding-hot-tenants-back.md), which were then left out. Each cell is the quiet p99 of the median second and of the worst, in ms.
+
+| | calm | after the killed node's start | 6,000 logins | the next 35 s | two nodes rolled | longest stall in the roll, ms |
+|---|---|---|---|---|---|--:|
+| 0.3.0 | 96, 124 | 103, 356 | 71, 110 | 241, 979 | 93, 700 | 8,061 |
+| With the budget and the new order | 72, 76 | 62, 122 | 133, 192 | 65, 181 | 75, 725 | 1,262 |
+
+On a calmer machine, the logins gave 56 and 100, and all were in after 7.4 s. An empty disk, a long absence, a freeze, a lost zone, a slow disk and half a CPU weren't measured.
+
 ## Handing back
 
 Each quiet journal that moves has its tenants refused once, and they then find the new leader and log in. That made about 165 retries for each journal, and two moved in each second.
