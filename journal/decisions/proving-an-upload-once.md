@@ -35,11 +35,12 @@ One run each, under 10,000 messages a second. The nodes shared six cores at the 
 | local | seconds | copied | downloaded over uploaded | quiet p99, ms |
 |---|--:|--:|--:|--:|
 | 47 MB | 13.7 | 35 MB | 1.00 | 3,600 |
+| 455 MB | 15.5 | 43 MB | 1.01 | 640 |
 | 2.2 GB | 8.6 | 34 MB | 1.00 | 69 |
 | 2.2 GB, on three cores that a full run of the tests also used | 45.7 | 25 MB | 1.23 | 39,000 |
 | 6.5 GB | 12.6 | 40 MB | 1.01 | 320 |
 
-The third run's clients stalled for 44 s. Its load had stalled for 65 s before any fault, so starvation is the likely cause, but that wasn't shown. 20 GB wasn't tried, and nor was a quiet machine.
+The fourth run's clients stalled for 44 s. Its load had stalled for 65 s before any fault, so starvation is the likely cause, but that wasn't shown. 20 GB wasn't tried, and nor was a quiet machine.
 
 ## What it costs
 While a store returns wrong bytes for every read, each failed pass leaves an orphan, about two a minute for each journal, until a thorough pass sweeps them. An upload used to repeat its one key instead.
