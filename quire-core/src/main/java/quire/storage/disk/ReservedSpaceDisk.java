@@ -133,6 +133,11 @@ public final class ReservedSpaceDisk implements Disk {
         return giveUpPiece(0);
     }
 
+    /** Gives up one of the checkpoints' pieces, and never a second, for a write that leaves them nearly all of it. */
+    public synchronized boolean lendPieceFor(long bytes) throws IOException {
+        return bytes <= pieceBytes / 8 && giveUpPiece(CHECKPOINT_PIECES + statePieces - 1);
+    }
+
     /** Returns false if it has no more than it should keep. */
     public synchronized boolean giveUpPiece(int keep) throws IOException {
         if (pieces <= keep) {

@@ -230,7 +230,8 @@ final class QuarantineFiles {
     }
 
     private boolean begin(String name, Copy copy) throws IOException {
-        if (copy.expectedBytes > (copy.mayUseReserve ? gauge.roomBytes() : gauge.freeBytes()) / 2) {
+        if (copy.expectedBytes > (copy.mayUseReserve ? gauge.roomBytes() : gauge.freeBytes()) / 2
+                && !(copy.mayUseReserve && disk.lendPieceFor(copy.expectedBytes))) {
             if (!copy.hasAskedForRoom) {
                 copy.hasAskedForRoom = true;
                 LOG.warn(
