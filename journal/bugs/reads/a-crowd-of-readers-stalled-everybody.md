@@ -18,13 +18,15 @@ The earlier measurements of crowds had no logins, so all their readers had one s
 An exhausted share asks for no more than it can send. Borrowing an open file no longer takes a lock, which had been a third of the readers' time.
 `TenantSharesTest.readsOfACrowdOfTenantsLeftWaitingForTheDisk` holds the disk, and expects other requests to be answered.
 
-**Afterwards.** `benchmarks/service --with tls,tenants,groups --rate 300 --reread 2000000` leaves two million small messages, which 2,970 tenants then read at once. In one run on a busy machine:
+**Afterwards.** `benchmarks/service --with tls,tenants,groups --rate 300 --reread 2000000` leaves two million small messages, which 2,970 tenants then read at once. Each row is one run on a busy machine.
 
 | build | all had read, s | commits' p99, ms | quiet ack p99, ms | members dropped | fetches answered with an error, and repeated |
 |---|--:|--:|--:|--:|--:|
+| 0.3.0 | **not done**: half of the messages after 37 s, and 1,022 readers stuck | 6,357 | 7,438 | 0 | 30,401 |
 | The fix, before the budget for background work | 11.9 | 90 | 23 | 0 | 7,505 |
+| `847b5630`, with that budget and the rest of the new data path | **4.2** | 32 | 26 | 0 | 2,166 |
 
-The readers' threads then took about 3 µs a message, and were busy for a fifth of a core, so their pace set the time. The first measurement had about 30 µs, on other processors.
+In the second row, the readers' threads took about 3 µs a message, and were busy for a fifth of a core, so their pace set the time. The first measurement had about 30 µs, on other processors.
 
-**Left.** A fetch that has waited in line for one to two seconds is answered, and its next try joins at the end, so one reader got nothing for 11.9 s.
+**Left.** A fetch that has waited in line for one to two seconds is answered, and its next try joins at the end, so one reader got nothing for 4.2 s.
 Queues' reads from disk (`LoanReader`) still set their memory aside among the replies, so hundreds of tenants that work off queues' backlogs at once can do the same harm.
