@@ -83,6 +83,16 @@ The figures of 0.3.0 are from a like script over HTTP, on fewer cores.
 In `benchmarks/service`, with two read-backs still, the bucket's threads took 0.35 cores for 75 MB/s, or 4.6 µs a KB, in a run in which the generator fell behind.
 By its profile, filling was 0.7, sending 1.1, and each read-back 1.4.
 
+With one read-back, at 6633dbd0 on an idle machine, `benchmarks/service --rate 140000 --warmup 42 --seconds 15` ran three times each way, alternately.
+
+| | carried of 420,000 | µs a message | quiet p99, ms | the bucket's threads, cores a node |
+|---|---|---|---|---|
+| No bucket | all, all, all | 21.3, 21.9, 21.9 | 23, 30, 36 | |
+| Bucket | 359,000; 395,000; 401,000 | 27.9, 25.9, 26.2 | **255, 159, 97** | 0.39, 0.44, 0.49 |
+
+So a bucket still costs a fifth more CPU, of which 3.4 µs a KB are in its own threads, and nodes this young fall behind at that rate. The storage and flusher threads also took more.
+The compiler was still busy, and the runs with a bucket touch more fresh memory. Neither was ruled out as the cause.
+
 ## Left undone
 
 - A download is copied three times: out of the kernel, into BoringSSL, and out of Netty's buffer. Decrypting into the lent buffer would save about 0.15 µs a KB (guessed).
