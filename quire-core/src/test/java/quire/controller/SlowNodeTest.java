@@ -24,7 +24,7 @@ class SlowNodeTest {
         cluster.replaceController();
         cluster.run(500);
         assertThat(cluster.handovers).isEmpty();
-        assertThat(cluster.moves()).as("trials on five nodes").hasSizeLessThan(25);
+        assertThat(cluster.moves()).as("trials on five nodes").hasSizeLessThan(5);
         assertThat(cluster.traffic.speeds.keySet()).allMatch(cluster::isRelieved);
     }
 
