@@ -123,16 +123,24 @@ final class ExtentCopier {
                 ? completedFuture(false)
                 : copySome(extent).thenCompose(hasCopied -> {
                     if (!hasCopied) {
-                        unreadable.add(extent.place().object());
-                        if (offset > from) {
-                            // Half an extent can't be replaced, so the pass begins again without this object.
-                            throw extent.place().damaged("can't be read from offset " + offset);
-                        }
-                        return completedFuture(false);
+                        return onNoBatch(extent, from).thenApply(_ -> false);
                     }
                     return (writer().sizeBytes() < objectBytes ? WatchedFuture.<Void>completedFuture(null) : upload())
                             .thenApply(_ -> offset < extent.span().endOffset());
                 }));
+    }
+
+    /** A batch that has been trimmed since the copy began isn't on the disk either, but is no loss. */
+    private CompletableFuture<Void> onNoBatch(Extent extent, long from) {
+        boolean isTrimmed = retainedFrom(extent) > offset;
+        if (!isTrimmed) {
+            unreadable.add(extent.place().object());
+        }
+        if (offset > from) {
+            // Half an extent can't be replaced, so the pass begins again, without this object if it is unreadable.
+            throw extent.place().damaged("can't be read from offset " + offset);
+        }
+        return isTrimmed ? copy(extent) : completedFuture(null);
     }
 
     /** Completes on the worker, with false if neither the bucket nor the disk has the next batch. */

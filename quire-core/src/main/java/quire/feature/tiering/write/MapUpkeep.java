@@ -130,6 +130,8 @@ final class MapUpkeep {
                                 reported.addAll(damage.unreadable());
                             }
                             damage.setUnreadable(reported);
+                            // Backups wait for these, so each is tried again whenever its proof has failed.
+                            unreadable.removeIf(term.tiers().proofs()::awaits);
                         },
                         term.engine);
     }

@@ -69,6 +69,8 @@ final class LoneLeader {
     final SimulatedBucket bucket;
     final UploadService service;
     boolean commits = true;
+    boolean canReadItsDisk = true;
+    Runnable beforeEachCall = () -> {};
     int mostCallsAtOnce;
     long mostBufferBytes;
 
@@ -153,6 +155,7 @@ final class LoneLeader {
         tasks.add(() -> {
             callsUnderWay--;
             mostBufferBytes = Math.max(mostBufferBytes, service.bucket.takenBufferBytes());
+            beforeEachCall.run();
             call.run();
         });
     }
@@ -187,7 +190,8 @@ final class LoneLeader {
         return topic;
     }
 
-    private CompletableFuture<Outcome> append(Payload payload) {
+    /** It is applied after the tasks that are waiting. */
+    CompletableFuture<Outcome> append(Payload payload) {
         var entry = new Entry(appended++, EPOCH, nowMillis, payload);
         tasks.add(() -> {
             if (commits) {
@@ -238,7 +242,7 @@ final class LoneLeader {
     }
 
     private List<CommittedBatch> read(OffsetRange range, int maxBytes) {
-        if (range.from() < state.localStart(range.partitionId())) {
+        if (!canReadItsDisk || range.from() < state.localStart(range.partitionId())) {
             return List.of();
         }
         List<CommittedBatch> wanted =
