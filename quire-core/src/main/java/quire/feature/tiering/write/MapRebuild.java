@@ -30,8 +30,8 @@ import quire.spi.PieceView;
  * Makes a journal's map anew from its objects' directories. That is needed if the bucket has lost a run, or if an accepted loss has
  * left a state that doesn't know all the objects for which batches were evicted.
  *
- * <p>Any object may be used, even one that never counted: only committed batches are uploaded, and no offset is used twice. The new
- * map covers what has been evicted, as far back as each piece's objects go. What is still on the disks is uploaded again.
+ * <p>Any object may be used, even one that never counted: only committed batches are uploaded, and no offset is used twice. But it may
+ * have been rejected as damaged, so it must be read before it displaces its {@linkplain RivalExtents rivals}. The new map covers what has been evicted, as far back as each piece's objects go. What is still on the disks is uploaded again.
  *
  * <p>A listing may leave objects out. So a map with {@linkplain MapGaps gaps} takes several listings that agree, and counts as damaged still: no pass
  * sweeps up what it lacks, and the objects are looked for again.
@@ -50,12 +50,14 @@ final class MapRebuild {
     private final Map<PieceKey, List<Extent>> chains = new TreeMap<>();
     private final Set<ObjectName> listed = new HashSet<>();
     private final BucketDamage damage;
+    private final RivalExtents rivals;
     private long storedBytes;
     private long unfoundOffsets;
 
     MapRebuild(LeaderTerm term, BucketDamage damage) {
         this.term = term;
         this.damage = damage;
+        this.rivals = new RivalExtents(term);
     }
 
     /** A new map has all that is local uploaded again, so the old one gets another try: the bucket may only have had a bad spell. */
@@ -79,7 +81,7 @@ final class MapRebuild {
 
     private CompletableFuture<Void> rebuild(int oldGaps) {
         return FolderListing.forEachPage(term, _ -> true, this::readDirectories)
-                .thenApplyAsync(_ -> chainAll(), term.bucket.worker())
+                .thenComposeAsync(_ -> chainSoundExtents(), term.bucket.worker())
                 .thenComposeAsync(
                         gaps -> {
                             boolean isSure = gaps.count() == 0 || mayHaveGaps();
@@ -94,7 +96,25 @@ final class MapRebuild {
         return damage.confirmsUnfound(unfoundOffsets, listed) && !chains.isEmpty();
     }
 
+    private CompletableFuture<MapGaps> chainSoundExtents() {
+        MapGaps gaps = chainAll();
+        List<Extent> unread = chains.values().stream()
+                .flatMap(List::stream)
+                .filter(rivals::mustBeRead)
+                .toList();
+        return unread.isEmpty()
+                ? completedFuture(gaps)
+                : rivals.read(unread)
+                        .thenComposeAsync(
+                                _ -> unread.stream().anyMatch(rivals::isDamaged)
+                                        ? chainSoundExtents()
+                                        : completedFuture(gaps),
+                                term.bucket.worker());
+    }
+
     private MapGaps chainAll() {
+        chains.clear();
+        unfoundOffsets = 0;
         term.state.partitions().stream().filter(Partition::hasEvicted).forEach(this::chain);
         var gaps = new MapGaps(term);
         chains.values().forEach(chain -> chain.forEach(gaps::onListed));
@@ -146,7 +166,7 @@ final class MapRebuild {
         Comparator<Link> byWorth =
                 Comparator.comparingLong(Link::chainedFrom).reversed().thenComparing(Link::extent, BY_AGE);
         NavigableMap<Long, Link> byEnd = new TreeMap<>();
-        found.getOrDefault(PieceKey.of(piece), List.of()).stream()
+        List<Extent> offered = found.getOrDefault(PieceKey.of(piece), List.of()).stream()
                 .sorted(Extent.ORDER.thenComparing(BY_AGE))
                 .filter(extent ->
                         extent.span().endOffset() > start && extent.span().baseOffset() < localStart)
@@ -154,11 +174,13 @@ final class MapRebuild {
                 // lost.
                 .filter(extent -> extent.place().object().clusterId() == term.clusterId()
                         || extent.span().endOffset() <= localStart)
-                .forEachOrdered(extent -> {
-                    long base = extent.span().baseOffset();
-                    long from = byEnd.get(base) instanceof Link before ? before.chainedFrom() : Math.max(base, start);
-                    byEnd.merge(extent.span().endOffset(), new Link(extent, from), BinaryOperator.maxBy(byWorth));
-                });
+                .toList();
+        rivals.findAmong(offered);
+        offered.stream().filter(extent -> !rivals.isDamaged(extent)).forEachOrdered(extent -> {
+            long base = extent.span().baseOffset();
+            long from = byEnd.get(base) instanceof Link before ? before.chainedFrom() : Math.max(base, start);
+            byEnd.merge(extent.span().endOffset(), new Link(extent, from), BinaryOperator.maxBy(byWorth));
+        });
         Link last = byEnd.tailMap(localStart).values().stream().max(byWorth).orElse(null);
         unfoundOffsets += (last == null ? localStart : last.chainedFrom()) - start;
         List<Extent> chain = new ArrayList<>();

@@ -4,7 +4,13 @@ import static java.time.Duration.ofHours;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.entry.Payload;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.Topic;
 
@@ -60,5 +66,51 @@ class MapRebuildTest {
         leader.runFor(ofHours(13));
 
         leader.assertAllIsInTheBucket(unlucky);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aRejectedRewriteDoesNotDisplaceItsOriginals(int originals) {
+        Topic topic = leader.createTopic(2, Duration.ofDays(7));
+        long bulk = leader.createTopic(1, Duration.ofDays(7)).partitionId(0);
+        for (int object = 0; object < originals; object++) {
+            leader.write(topic.partitionId(0), 1000);
+            leader.write(topic.partitionId(1), 100);
+            leader.write(bulk, 20_000);
+            leader.runFor(LoneLeader.UPLOAD.plusMinutes(1));
+        }
+        leader.runFor(ofHours(2));
+        assertThat(leader.state.localBytes()).isZero();
+        List<String> garbled = garbleTheNextObjectAndLoseTheMap();
+
+        leader.commit(new Payload.DeletePartitions(List.of(bulk)));
+        leader.runFor(ofHours(48));
+
+        assertThat(garbled).hasSize(1);
+        leader.assertAllIsInTheBucket(topic.partitionId(0));
+        leader.assertAllIsInTheBucket(topic.partitionId(1));
+    }
+
+    /** Gives its key, once there is one. The wrong bit is in its first batch. */
+    private List<String> garbleTheNextObjectAndLoseTheMap() {
+        Set<String> earlier = Set.copyOf(leader.bucket.objects().keySet());
+        List<String> garbled = new ArrayList<>();
+        leader.beforeEachCall = () -> {
+            leader.bucket.objects().forEach((key, bytes) -> {
+                if (garbled.isEmpty() && !earlier.contains(key) && bytes.length > 1000) {
+                    garbled.add(key);
+                    bytes[500] ^= 1;
+                }
+            });
+            if (!garbled.isEmpty()) {
+                leader.beforeEachCall = () -> {};
+                leader.tiers()
+                        .map()
+                        .runs()
+                        .forEach(run ->
+                                leader.bucket.objects().remove(run.object().key()));
+            }
+        };
+        return garbled;
     }
 }
