@@ -2,6 +2,7 @@ package quire.security.admission;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
@@ -13,8 +14,16 @@ import java.util.Queue;
 final class ConnectionHandover extends ChannelInboundHandlerAdapter {
     private final Queue<Object> early = new ArrayDeque<>(2);
 
+    /** Nobody could recognise the caller on the way, so nothing is read. TLS would ask for more even with reading turned off. */
+    private final ChannelOutboundHandlerAdapter pause = new ChannelOutboundHandlerAdapter() {
+        @Override
+        public void read(ChannelHandlerContext context) {}
+    };
+
     /** Call it on the connection's loop. */
     void begin(SocketChannel channel, EventLoopGroup serving, GuardedPort.Service service) {
+        channel.pipeline().addFirst(pause);
+        channel.config().setAutoRead(false);
         // Later, since the TLS handler is in the middle of its work.
         channel.eventLoop().execute(() -> {
             if (channel.isActive()) {
@@ -43,6 +52,8 @@ final class ConnectionHandover extends ChannelInboundHandlerAdapter {
             discard();
             return;
         }
+        channel.pipeline().remove(pause);
+        channel.config().setAutoRead(true);
         service.serve(channel);
         for (Object message; (message = early.poll()) != null; ) {
             context.fireChannelRead(message);

@@ -38,8 +38,20 @@ final class RecordBudget {
 
     /** For each read and each record before the caller is known. */
     void chargeStranger(int bytes) throws SSLException {
+        lendToStranger(bytes);
+        requireNoDebt();
+    }
+
+    /** As {@link #chargeStranger}, but its bytes may run into debt. */
+    void lendToStranger(int bytes) throws SSLException {
         strangersBytesLeft -= bytes;
-        if (--strangersStepsLeft < 0 || strangersBytesLeft < 0) {
+        if (--strangersStepsLeft < 0) {
+            throw new SSLException("it sent too much before logging in");
+        }
+    }
+
+    void requireNoDebt() throws SSLException {
+        if (strangersBytesLeft < 0) {
             throw new SSLException("it sent too much before logging in");
         }
     }

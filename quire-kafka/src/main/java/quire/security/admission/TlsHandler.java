@@ -117,6 +117,15 @@ public final class TlsHandler extends SslHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        if (decrypter == null && !isKnown.getAsBoolean()) {
+            try {
+                budget.requireNoDebt();
+            } catch (SSLException e) {
+                failed = true;
+                ((ByteBuf) message).release();
+                throw e;
+            }
+        }
         if (decrypter == null && mayBypassNetty() && actualReadableBytes() == 0) {
             decrypter = new RecordDecrypter(engine(), budget);
             dataBytes = 0;
@@ -213,7 +222,12 @@ public final class TlsHandler extends SslHandler {
         }
         int recordBytes = before - in.readableBytes();
         if (!isKnown.getAsBoolean()) {
-            budget.chargeStranger(recordBytes);
+            if (handshakeFuture().isSuccess() && !context.channel().config().isAutoRead()) {
+                // It was read before the pause, and the protocol has yet to say who sent it.
+                budget.lendToStranger(recordBytes);
+            } else {
+                budget.chargeStranger(recordBytes);
+            }
         }
         if (established && recordBytes > 0) {
             budget.chargeRecord(dataBytes);

@@ -14,15 +14,20 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.util.ReferenceCountUtil;
+import java.io.ByteArrayOutputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +49,7 @@ import quire.security.Verifier;
 class TlsHandlerTest {
     private static final String HOST = "127.0.0.1";
     private static final int FEW_PLACES = 32;
+    private static final int FIRST_REQUEST_BYTES = 1 << 20;
 
     @TempDir
     static Path folder;
@@ -199,6 +205,85 @@ class TlsHandlerTest {
                 caller.close();
             }
             serving.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLargeFirstRequestIsTakenFromACallerWhoIsKnownByItsBeginning(TlsLibrary library) throws Exception {
+        for (int i = 0; i < 10; i++) {
+            assertThat(bytesTakenOfFirstRequest(library, true)).isEqualTo(FIRST_REQUEST_BYTES);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLargeFirstRequestIsNotTakenFromAStranger(TlsLibrary library) throws Exception {
+        assertThat(bytesTakenOfFirstRequest(library, false)).isLessThan(FIRST_REQUEST_BYTES / 2);
+    }
+
+    /** The handshake's last message and the request leave in one write. */
+    private static int bytesTakenOfFirstRequest(TlsLibrary library, boolean recognises) throws Exception {
+        var taken = new CompletableFuture<Integer>();
+        GuardedPort.Service service = channel -> channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+            private int bytes;
+
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                if (recognises) {
+                    UnauthenticatedConnection.on(channel).recognise();
+                }
+                bytes += ((ByteBuf) message).readableBytes();
+                ReferenceCountUtil.release(message);
+                if (bytes == FIRST_REQUEST_BYTES) {
+                    taken.complete(bytes);
+                }
+            }
+
+            @Override
+            public void channelInactive(ChannelHandlerContext context) {
+                taken.complete(bytes);
+            }
+        });
+        EventLoopGroup serving = GuardedPort.newLoop("serving");
+        try (Tls tls = Tls.watch(folder, HOST, library);
+                var port = new GuardedPort(PortKind.CLIENTS, new InetSocketAddress(HOST, 0), tls, serving, service);
+                var plain = new HoardingSocket(port.number());
+                var caller = tls.nodeSockets().createSocket(plain, HOST, port.number(), true)) {
+            caller.getOutputStream().write(new byte[FIRST_REQUEST_BYTES]);
+            try {
+                plain.sendHoard();
+            } catch (SocketException e) {
+                assertThat(recognises).as("hung up on: %s", e).isFalse();
+            }
+            return taken.get(30, TimeUnit.SECONDS);
+        } finally {
+            serving.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    /** Sends its first write, the hello, and keeps the rest. */
+    private static final class HoardingSocket extends Socket {
+        private final ByteArrayOutputStream hoard = new ByteArrayOutputStream();
+        private boolean hasSaidHello;
+
+        HoardingSocket(int port) throws IOException {
+            super(HOST, port);
+        }
+
+        @Override
+        public OutputStream getOutputStream() throws IOException {
+            return new FilterOutputStream(super.getOutputStream()) {
+                @Override
+                public void write(byte[] bytes, int offset, int length) throws IOException {
+                    (hasSaidHello ? hoard : out).write(bytes, offset, length);
+                    hasSaidHello = true;
+                }
+            };
+        }
+
+        void sendHoard() throws IOException {
+            hoard.writeTo(super.getOutputStream());
         }
     }
 
