@@ -283,6 +283,10 @@ public final class SimulatedPartition {
         history.expectSequence(producerId, nextSequence);
     }
 
+    public void setClientClockAhead(long millis) {
+        clientClockAhead = millis * World.MILLI;
+    }
+
     /** For a restored partition. The producers that outlive the restore keep their clocks, and their batches' timestamps. */
     void takeProducersOf(SimulatedPartition old) {
         firstSent.putAll(old.firstSent);

@@ -66,6 +66,24 @@ final class DelayReader {
         return waiter.done();
     }
 
+    /**
+     * As {@link #count}. The result is false if the patience ended, or a read failed, before it had seen all that is visible now. Later
+     * messages may keep it reading for ever, and don't matter.
+     */
+    CompletableFuture<Boolean> catchUp(PieceView piece, long patienceMillis) {
+        long end = piece.piece().gaps().skipBack(queue.visibleEnd(piece));
+        long wallMillis = node.host instanceof QueueHost host ? host.wallMillis() : Long.MAX_VALUE;
+        return count(patienceMillis).thenApply(_ -> {
+            boolean hasJustFailed = !problem.isEmpty() && queue.led.nowMillis() < restsUntilMillis;
+            return (!isCounting && !hasJustFailed) || hasPassed(end, wallMillis);
+        });
+    }
+
+    private boolean hasPassed(long end, long wallMillis) {
+        return queue.deliveries.nextOffset() >= end
+                && queue.deliveries.delays().stretches().stream().allMatch(each -> each.earliest() > wallMillis);
+    }
+
     boolean isCounting() {
         return isCounting;
     }

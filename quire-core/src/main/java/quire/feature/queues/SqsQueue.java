@@ -32,8 +32,13 @@ final class SqsQueue {
     private static final int MESSAGES_PER_ROUND = 256;
     private static final int MAX_UNCOMMITTED_BYTES = 4 << 20;
 
-    private record Receive(
-            SqsMessage.Receive request, Consumer<SqsAnswer> reply, long sinceMillis, boolean hasSeenSweep) {}
+    private enum Sweep {
+        NOT_AWAITED,
+        UNFINISHED,
+        FINISHED
+    }
+
+    private record Receive(SqsMessage.Receive request, Consumer<SqsAnswer> reply, long sinceMillis, Sweep sweep) {}
 
     private final ActiveQueue queue;
     private final Visibility visibility;
@@ -66,7 +71,7 @@ final class SqsQueue {
             reply.accept(SqsAnswer.of(SqsResult.THROTTLED));
             return;
         }
-        waiting.add(new Receive(request, reply, nowMillis(), false));
+        waiting.add(new Receive(request, reply, nowMillis(), Sweep.NOT_AWAITED));
         if (request.watches()) {
             watches.put(from, nowMillis() + WATCH_MILLIS);
         }
@@ -131,7 +136,7 @@ final class SqsQueue {
                 piece.piece().gaps(),
                 nowMillis());
         if (offsets.isEmpty()) {
-            takeWaiting().forEach(this::answerEmpty);
+            takeWaiting().forEach(receive -> answerEmpty(receive, piece));
         } else if (queue.led.log().headroom() == Headroom.EXHAUSTED) {
             refuseWaiting(SqsResult.NO_ROOM);
         } else {
@@ -141,15 +146,18 @@ final class SqsQueue {
     }
 
     /** One that won't wait must find every message whose send was confirmed. So it needs a sweep if any is due, and a leader that is sure to lead. */
-    private void answerEmpty(Receive receive) {
+    private void answerEmpty(Receive receive, PieceView piece) {
         if (receive.request.watches()) {
             receive.reply.accept(SqsAnswer.of(SqsResult.OK));
-        } else if (queue.deliveries.needsSweeps() && !receive.hasSeenSweep) {
-            var _ = queue.delayReader().count(SWEEP_PATIENCE_MILLIS).thenRun(() -> {
+        } else if (receive.sweep == Sweep.UNFINISHED) {
+            receive.reply.accept(SqsAnswer.of(SqsResult.UNAVAILABLE));
+        } else if (queue.deliveries.needsSweeps() && receive.sweep == Sweep.NOT_AWAITED) {
+            var _ = queue.delayReader().catchUp(piece, SWEEP_PATIENCE_MILLIS).thenAccept(hasCaughtUp -> {
                 if (queue.hasEnded()) {
                     receive.reply.accept(SqsAnswer.of(SqsResult.UNAVAILABLE));
                 } else {
-                    waiting.add(new Receive(receive.request, receive.reply, receive.sinceMillis, true));
+                    Sweep sweep = hasCaughtUp ? Sweep.FINISHED : Sweep.UNFINISHED;
+                    waiting.add(new Receive(receive.request, receive.reply, receive.sinceMillis, sweep));
                     queue.stir();
                 }
             });

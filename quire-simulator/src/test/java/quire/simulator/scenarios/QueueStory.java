@@ -37,6 +37,7 @@ abstract class QueueStory {
     QueueWorker worker = new QueueWorker("g", "member");
     LongUnaryOperator timestampAt = _ -> 0;
     int reads;
+    int debtMillis;
 
     QueueStory() {
         startOn(SimulatedCluster.withNodes(4));
@@ -94,7 +95,7 @@ abstract class QueueStory {
 
         @Override
         public int debtMillis(String tenant) {
-            return 0;
+            return debtMillis;
         }
     }
 

@@ -88,6 +88,19 @@ class SqsCallsTest extends QueueStory {
     }
 
     @Test
+    void aReceiveIsNotEmptyBecauseTheSweepIsSlow() {
+        assertThat(receive()).containsExactly("0#1");
+        queue.setClientClockAhead(60_000); // A timestamp that lies ahead makes the queue sweep.
+        debtMillis = 4000;
+        queue.produce("after this read, the sweep rests").awaitAcknowledged();
+        assertThat(receive()).containsExactly("1#1");
+        queue.produce("confirmed and visible").awaitAcknowledged();
+
+        assertThat(receive()).containsExactly("2#1");
+        assertThat(receive()).isEmpty();
+    }
+
+    @Test
     void aRepeatedChangeDoesNotUndoALaterOne() {
         assertThat(receive()).containsExactly("0#1");
         SimulatedNetwork.Hold first = holdFirst(SqsMessage.Settle.class);
