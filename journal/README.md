@@ -32,6 +32,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [reading-from-followers](decisions/reading-from-followers.md): A follower catches up to a point that its leader has confirmed before it looks, and refers consumers back instead of refusing
 - [refusing-a-listing](decisions/refusing-a-listing.md): how a stale node says "I don't know"
 - [request-order](decisions/request-order.md): which of a connection's requests may run together
+- [sqs-api](decisions/sqs-api.md): a receive commits "hidden until then", so there are no locks; any node answers, on its client port
 - [stored-bytes-for-the-cluster](decisions/stored-bytes-for-the-cluster.md): counting a tenant's bytes without visiting idle tenants
 - [tenant-ids](decisions/tenant-ids.md): why a new tenant sees nothing of a deleted one that had its name
 - [tenant-isolation](decisions/tenant-isolation.md): keeping tenants apart on every API
@@ -98,6 +99,10 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [who-changes-the-in-sync-set](decisions/who-changes-the-in-sync-set.md): only leaders shrink it, and only a pair of disks is believed
 - [writes-outlive-their-leader](decisions/writes-outlive-their-leader.md): a leader that is replaced while connected asks its successor which writes were kept, instead of refusing them all
 
+### Replication and health
+
+- [one-budget-for-background-work](decisions/one-budget-for-background-work.md): catching up, backlogs and uploads give way to one fixed aim, and each has a floor
+
 ### Restarts
 
 - [a-door-that-follows-the-cluster](decisions/a-door-that-follows-the-cluster.md): former HAProxy workers keep their clients, and a keeper resets them when a node fails
@@ -115,18 +120,22 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [cheap-uploads](decisions/cheap-uploads.md): one checksum that a trial shows the server to check, large writes, and the SDK's signer without its client
 - [compaction](decisions/compaction.md): compaction writes a copy through the journal, and lists it as a piece with a negative number
 - [erasing-deleted-topics](decisions/erasing-deleted-topics.md): a deadline for a deleted topic's messages to leave the disks
+- [expired-objects-and-backups](decisions/expired-objects-and-backups.md): a class for three hours, and only the latest backup holds what has expired
 - [finding-dead-bytes](decisions/finding-dead-bytes.md): knowing how live a file is without scanning partitions
 - [index-runs-or-rocksdb](decisions/index-runs-or-rocksdb.md): why the index is our own
 - [listing-a-journal-for-its-backup](decisions/listing-a-journal-for-its-backup.md): a few pieces at a time, and again those that change, so the manifest is still of one position
 - [millions-of-partitions](decisions/millions-of-partitions.md): What stopped a node for seconds at millions of partitions: whole checkpoints, starting, and passes that all journals make at once
 - [objects-in-the-bucket](decisions/objects-in-the-bucket.md): one row type for directories, block tables and the map, and checksums that cover the place
+- [objects-off-the-heap](decisions/objects-off-the-heap.md): pooled buffers from the log to the socket and back, BoringSSL and CRC32C, and passes that read ahead
 - [one-log-per-node](decisions/one-log-per-node.md): one flush for all of a node's journals
 - [opening-earlier-releases-data](decisions/opening-earlier-releases-data.md): Old states and entries are converted as they are read, and one new checkpoint ends the upgrade
 - [pacing-backlog-reads](decisions/pacing-backlog-reads.md): slowing consumers' backlogs by what producers feel
 - [padded-flushes](decisions/padded-flushes.md): growing, padding or reusing files, and direct I/O
+- [proving-an-upload-once](decisions/proving-an-upload-once.md): one whole read soon after the upload, a committed mark, and one small GET at the eviction
 - [reading-from-the-bucket](decisions/reading-from-the-bucket.md): reads run apart from their fetches, and caches hold decoded nodes in the heap
 - [restoring-from-backups-of-different-moments](decisions/restoring-from-backups-of-different-moments.md): backups wait for the copies that they name, each states how complete it is, and an operator takes over the old prefix
 - [reusing-segments](decisions/reusing-segments.md): what even traffic really cost, and reuse and direct I/O in thirty nodes
+- [sampling-and-crowds-in-the-bucket](decisions/sampling-and-crowds-in-the-bucket.md): four random blocks every ten minutes, deflated manifests, and first records before read-ahead
 - [sharing-the-last-of-a-disk](decisions/sharing-the-last-of-a-disk.md): who is refused first as the disks fill
 - [state-machines-on-a-journal](decisions/state-machines-on-a-journal.md): A feature brings its own kinds of entry and a numbered section, and producers prove it
 - [upkeep-of-a-large-store](decisions/upkeep-of-a-large-store.md): erasing in place, and scrubbing and sorting at rates that follow the store
@@ -157,6 +166,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [controller-vote-gate](decisions/controller-vote-gate.md): a controller may not trust its own disk
 - [floors-go-to-replicas](decisions/floors-go-to-replicas.md): Why nodes' copies of the metadata may differ in their floors, and how the catalog left the controller's thread
 - [metadata-that-goes-back](decisions/metadata-that-goes-back.md): noticing it, and never using an id twice even when nobody does
+- [one-capacity-for-each-node](decisions/one-capacity-for-each-node.md): a late node's share is halved and given back by trial, in place of steps that lasted twenty minutes
 - [one-judgement-of-health](decisions/one-judgement-of-health.md): nodes measure, one table compares them, and the verdict is in the node's row
 - [reusing-a-topic-name](decisions/reusing-a-topic-name.md): when a deleted topic's name may be given out again
 - [two-nodes-with-one-id](decisions/two-nodes-with-one-id.md): the running node is asked, since only it can prove that it lives
@@ -175,18 +185,23 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Threads and CPU
 
 - [a-loop-for-hot-links](decisions/a-loop-for-hot-links.md): hot connections leave the engine's thread when it is full; hot entries gather when CPU is short
+- [a-run-of-tls-records-at-once](decisions/a-run-of-tls-records-at-once.md): after a login, records are decrypted where they were read and encrypted from where they lie
 - [a-starved-engine-goes-first](decisions/a-starved-engine-goes-first.md): slow acknowledgements, not late moves, stalled the campaign with a bucket
+- [a-thread-for-every-loop](decisions/a-thread-for-every-loop.md): rounds and guest loops are gone; hot loops also encode; crowded nodes take a fixed rest
 - [a-window-that-sizes-itself](decisions/a-window-that-sizes-itself.md): how much one tenant may have uncommitted
 - [backlogs-and-the-event-loop](decisions/backlogs-and-the-event-loop.md): why a replay delayed its neighbours
 - [cheaper-background-work](decisions/cheaper-background-work.md): searches of the index, shared confirmations, shorter checkpoints and fewer surveys
 - [event-loops-per-node](decisions/event-loops-per-node.md): how many event loops serve clients
 - [fewer-wake-ups](decisions/fewer-wake-ups.md): resting between turns when the machine is short of CPU
 - [giving-memory-back](decisions/giving-memory-back.md): shrinking the heap of an idle node
+- [holding-hot-tenants-back](decisions/holding-hot-tenants-back.md): a small window spares quiet tenants but costs a third of the ceiling; turns at reading gained nothing. Neither is in the product
 - [less-inlining](decisions/less-inlining.md): so that a new node spends its CPU on clients, not on compiling
 - [one-engine-thread](decisions/one-engine-thread.md): one thread for all of a node's journals
 - [pacing-bulk-bytes](decisions/pacing-bulk-bytes.md): keeping hot journals out of the queue on a full link
 - [shortening-the-tail](decisions/shortening-the-tail.md): long turns were traced to checkpoints, shedding and the kernel's scheduler; each is now spread out or asked to wait
 - [starved-nodes-and-rounds](decisions/starved-nodes-and-rounds.md): a node measures its wait for a core outside rounds too; profiles of thirty nodes, single messages and bulk
+- [what-the-slowest-writes-wait-for](decisions/what-the-slowest-writes-wait-for.md): first G1's marking cycles, and then a core for the engine; G1 stays, and other threads become nicer
+- [who-owns-a-batch](decisions/who-owns-a-batch.md): large batches stay off the heap, in memory that its owner can take back; half the garbage, and 2% of the CPU
 - [working-in-rounds](decisions/working-in-rounds.md): a busy node flushes once in 0.9 ms, and whole client loops move onto the engine's thread while it has time
 
 ## Experiments
@@ -219,7 +234,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [stalls-of-a-restart](experiments/stalls-of-a-restart.md): where the time goes in a failover and a handover
 - [stalls-of-cold-starved-nodes](experiments/stalls-of-cold-starved-nodes.md): the fixes since 9ae158a8 left the margin of the straggler's campaign as it was, and it is thin
 - [the-release-beside-its-rivals](experiments/the-release-beside-its-rivals.md): every run behind the README's table, and the distance from the first working version
-- [the-sustained-rate-with-everything-on](experiments/the-sustained-rate-with-everything-on.md): the baseline: 0.3.0 sustains about 35,000 messages a second on a node of four cores, with half of them idle
+- [the-sustained-rate-with-everything-on](experiments/the-sustained-rate-with-everything-on.md): 0.3.0 sustains about 35,000 messages a second on a node of four cores, and the new data path 148,000
 - [the-whole-service-on-thirty-machines](experiments/the-whole-service-on-thirty-machines.md): the target rate with TLS, logins and every tenant on its own connections, beside the relay
 - [thirty-machines](experiments/thirty-machines.md): the target rate on separate machines, and what stops it
 - [what-a-bucket-costs](experiments/what-a-bucket-costs.md): CPU, quiet delays and the ceiling with and without a bucket, and two ways of giving uploads less of the cores
@@ -227,6 +242,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [what-the-fixes-cost-together](experiments/what-the-fixes-cost-together.md): throughput before and after, at both sizes
 - [what-the-fixes-since-0.2.0-cost](experiments/what-the-fixes-since-0.2.0-cost.md): about the same CPU without a bucket, but 8 to 52% more on new nodes that share their cores
 - [what-the-seams-cost](experiments/what-the-seams-cost.md): about 1% of the CPU for each message
+- [where-the-time-goes-on-separate-machines](experiments/where-the-time-goes-on-separate-machines.md): six and thirty nodes at their true share, before and after the new data path, beside the relay
 
 ### Other entries
 
@@ -257,6 +273,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [review-of-tests-changed-since-0.2.0](experiments/review-of-tests-changed-since-0.2.0.md): which checks became weaker, which were restored, and which only look changed
 - [review-of-tests-changed-since-0.3.0](experiments/review-of-tests-changed-since-0.3.0.md): which checks became weaker after the release, and whether the two replaced fault cases are as strict
 - [review-of-tests-changed-since-9ae158a8](experiments/review-of-tests-changed-since-9ae158a8.md): which checks became weaker, and what 0.2.0 could misread
+- [review-of-tests-changed-with-the-new-data-path](experiments/review-of-tests-changed-with-the-new-data-path.md): 95fbbe20 to c8e3a86f, by somebody who wrote none of them: two limits had been raised without a reason
 - [review-of-the-last-tests-changed-before-0.3.0](experiments/review-of-the-last-tests-changed-before-0.3.0.md): which checks became weaker in the last 151 commits of the release
 - [review-of-transactions-the-console-and-changed-tests](experiments/review-of-transactions-the-console-and-changed-tests.md): Compaction could never finish behind slow searches for aborts; one difference from Kafka; four weaker tests
 - [reviewing-partitions-that-move](experiments/reviewing-partitions-that-move.md): a dropped replica could have a whole piece trimmed, six lesser defects, and what was found sound
@@ -371,6 +388,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [acceptance-failed-yet-took-effect](bugs/queues/acceptance-failed-yet-took-effect.md): A repeat is confirmed, or is told that the outcome is unknown
 - [an-offset-expires-under-an-open-transaction](bugs/groups/an-offset-expires-under-an-open-transaction.md): after the abort, the group had no offset
 - [an-operator-widened-a-tenants-pattern](bugs/security/an-operator-widened-a-tenants-pattern.md): members with the same pattern share one result, which could have an operator's rights
+- [an-unfinished-sweep-gave-an-empty-answer](bugs/queues/an-unfinished-sweep-gave-an-empty-answer.md): an SQS receive missed a visible message behind many delayed ones
 - [an-unloaded-group-says-carry-on](bugs/groups/an-unloaded-group-says-carry-on.md): open; an expelled member's heartbeats succeed while its group is deferred
 - [an-upgrade-during-a-rebalance](bugs/groups/an-upgrade-during-a-rebalance.md): a `consumer` member got a fatal error while classic ones were choosing an assignor
 - [backed-off-jobs-filled-the-heap](bugs/queues/backed-off-jobs-filled-the-heap.md): The queues' budget ignored the heap, and a range took four times its weight
@@ -412,6 +430,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Fetches and metadata
 
 - [a-batch-that-began-in-a-gap-stopped-readers](bugs/reads/a-batch-that-began-in-a-gap-stopped-readers.md): its aborts were never found after a restore
+- [a-crowd-of-readers-stalled-everybody](bugs/reads/a-crowd-of-readers-stalled-everybody.md): queued reads of 3,000 tenants held all the memory for replies, so other requests waited for over 30 s
 - [a-dead-follower-stalls-older-clients](bugs/reads/a-dead-follower-stalls-older-clients.md): only clients that are known to come back are referred
 - [a-deleted-name-that-was-forgotten](bugs/reads/a-deleted-name-that-was-forgotten.md): a name is forgotten only once every leader has heard of its deletion
 - [a-deleted-topic-is-still-read](bugs/reads/a-deleted-topic-is-still-read.md): a leader that had not heard served a topic whose deletion was confirmed
@@ -455,6 +474,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ### Producers
 
+- [a-closing-connection-kept-its-leftovers](bugs/producers/a-closing-connection-kept-its-leftovers.md): if its client had already left, its unread requests were never freed
 - [a-debt-hid-a-hang-up](bugs/producers/a-debt-hid-a-hang-up.md): writes were stored from connections that their clients had closed, and a stop left others unread
 - [a-debt-outlasts-a-short-timeout](bugs/producers/a-debt-outlasts-a-short-timeout.md): requests lay unread until the client gave them up, and were reordered, repeated or lost
 - [a-duplicate-that-outwaited-a-restart](bugs/producers/a-duplicate-that-outwaited-a-restart.md): a refused process took the id of a node that was slow to restart
@@ -550,12 +570,14 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Replication and health
 
 - [a-busy-node-looked-dead](bugs/replication/a-busy-node-looked-dead.md): a survey took a refusal of too many requests for a dead node
+- [a-cleaned-copy-whose-id-was-taken-again](bugs/replication/a-cleaned-copy-whose-id-was-taken-again.md): the source thought itself behind, for ever
 - [a-disk-on-the-edge-churned-in-sync-sets](bugs/replication/a-disk-on-the-edge-churned-in-sync-sets.md): a follower that was dropped for its disk served no hold
 - [a-fit-leader-resigns-to-a-lossy-node](bugs/replication/a-fit-leader-resigns-to-a-lossy-node.md): A fit leader resigns to a node that loses large packets
 - [a-follower-never-gains-on-a-full-link](bugs/replication/a-follower-never-gains-on-a-full-link.md): its journals now append half of what it flushes, until it has joined
 - [a-full-link-demotes-a-healthy-node](bugs/replication/a-full-link-demotes-a-healthy-node.md): queues were taken for silence, so leaders changed and messages were repeated
 - [a-full-link-dropped-followers](bugs/replication/a-full-link-dropped-followers.md): its journals ran on two copies, for no gain
 - [a-handoff-too-large-for-the-path](bugs/replication/a-handoff-too-large-for-the-path.md): a leader that can't get a handoff gives way to a follower that can
+- [a-handover-chosen-and-called-off-for-ever](bugs/replication/a-handover-chosen-and-called-off-for-ever.md): an idle cluster committed one row every second
 - [a-hot-journal-that-was-not-there-yet](bugs/replication/a-hot-journal-that-was-not-there-yet.md): adding a node could end the controller's own
 - [a-leader-that-cannot-read](bugs/replication/a-leader-that-cannot-read.md): it keeps its journals, and consumers of older messages wait
 - [a-leader-whose-queries-reach-one-replica](bugs/replication/a-leader-whose-queries-reach-one-replica.md): it lost large packets, and stayed
@@ -600,6 +622,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-crowd-displaced-unanswered-hellos](bugs/security/a-crowd-displaced-unanswered-hellos.md): hellos now wait in borrowed places, and the latest new address goes first
 - [a-granted-right-is-refused](bugs/security/a-granted-right-is-refused.md): a node that hadn't heard of a new ACL gave an error that clients take as final
 - [a-hang-up-read-byte-by-byte](bugs/security/a-hang-up-read-byte-by-byte.md): clients that left with writes unread held an event loop for 14 s
+- [a-large-first-request-was-cut-off](bugs/security/a-large-first-request-was-cut-off.md): over TLS, it spent a stranger's bytes before anybody had looked at its head
 - [a-new-login-met-a-hang-up](bugs/security/a-new-login-met-a-hang-up.md): a node catches up before a SCRAM challenge, and judges a PLAIN password again
 - [a-request-waited-for-its-own-debt](bugs/security/a-request-waited-for-its-own-debt.md): a creation of 100,000 topics got no answer in 10 s
 - [a-revocation-outlasts-lost-metadata](bugs/security/a-revocation-outlasts-lost-metadata.md): a revoked password came back after lost metadata if no node told of it just then
@@ -657,6 +680,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-node-exits-when-its-read-error-passes](bugs/storage/a-node-exits-when-its-read-error-passes.md): it stayed down unless something started it again; it now restarts in its own process
 - [a-pass-ends-within-an-indivisible-batch](bugs/storage/a-pass-ends-within-an-indivisible-batch.md): The pass takes that batch whole, and leaves its remaining keys to the next
 - [a-rebuild-gave-up-on-an-eviction-that-was-nearly-done](bugs/bucket/a-rebuild-gave-up-on-an-eviction-that-was-nearly-done.md): an empty replica waits on while its leader halves what is left
+- [a-rebuilt-map-took-a-rejected-rewrite](bugs/bucket/a-rebuilt-map-took-a-rejected-rewrite.md): an extent must now be read whole before it displaces another copy
 - [a-repair-after-a-deletion](bugs/storage/a-repair-after-a-deletion.md): a repair that raced a topic's deletion kept its messages
 - [a-replaced-copy-passed-for-saved](bugs/bucket/a-replaced-copy-passed-for-saved.md): a moved piece entered a backup while the cleaned copy that it lists was in none
 - [a-restore-leaves-journals-empty](bugs/bucket/a-restore-leaves-journals-empty.md): no manifest was taken for an empty journal
@@ -666,12 +690,15 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-restore-vouched-for-damaged-tables](bugs/bucket/a-restore-vouched-for-damaged-tables.md): a restore and a take-over read tables and shards back, and `--accept-missing` keeps each piece's longest intact stretch
 - [a-restore-vouches-for-deleted-messages](bugs/bucket/a-restore-vouches-for-deleted-messages.md): backups are later than the time that they vouch for, so a restore now looks for deletions in between
 - [a-restore-vouches-for-what-another-cluster-erases](bugs/bucket/a-restore-vouches-for-what-another-cluster-erases.md): the plan looks for heirs under every prefix that it needs
+- [a-restored-piece-served-beyond-its-end](bugs/bucket/a-restored-piece-served-beyond-its-end.md): a rewrite joined its last extent with those that the backup's map listed after it
 - [a-second-flush-proves-nothing](bugs/storage/a-second-flush-proves-nothing.md): The controller's log believed a second flush after a failed one
 - [a-segment-rewritten-during-a-checkpoint](bugs/storage/a-segment-rewritten-during-a-checkpoint.md): the checkpoint named neither the segment nor its copy
+- [a-short-tail-waited-for-a-reserve-piece](bugs/storage/a-short-tail-waited-for-a-reserve-piece.md): 75 bytes kept a node with a full disk out, beside a piece that was kept for checkpoints
 - [a-spared-value-and-its-tombstone-go-together](bugs/storage/a-spared-value-and-its-tombstone-go-together.md): a consumer that had read the value never saw its deletion
 - [a-table-is-cleaned-a-stretch-at-a-time](bugs/storage/a-table-is-cleaned-a-stretch-at-a-time.md): a pass needed room for all that was left of the last copy; now a swap can keep copies
 - [a-table-on-scarce-disks-was-never-cleaned](bugs/storage/a-table-on-scarce-disks-was-never-cleaned.md): A pass that has no room for its whole copy ends early, and still uses the later keys
 - [a-trim-by-the-old-retention](bugs/storage/a-trim-by-the-old-retention.md): nothing expires until a controller has confirmed the limits
+- [a-trim-during-a-mend-stopped-backups](bugs/bucket/a-trim-during-a-mend-stopped-backups.md): trimmed batches passed for lost ones, so an upload stayed unproven for hours
 - [a-whole-checkpoint-on-a-full-disk](bugs/storage/a-whole-checkpoint-on-a-full-disk.md): a full disk never got its space back once a whole checkpoint did not fit
 - [a-write-was-refused-before-its-partition-moved](bugs/storage/a-write-was-refused-before-its-partition-moved.md): the write now waits while its partition moves
 - [accepted-damage-takes-tiered-messages](bugs/bucket/accepted-damage-takes-tiered-messages.md): placeholders take the damaged batches' place
@@ -719,6 +746,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ### Testing and measuring
 
+- [a-backlog-counted-as-the-next-stall](bugs/tests/a-backlog-counted-as-the-next-stall.md): a campaign struck again while the hot producer still held the last outage's messages
 - [a-burst-test-raced-an-election](bugs/tests/a-burst-test-raced-an-election.md): followers that had heard nothing for a second could win a vote as the network healed
 - [a-full-run-on-shared-cores](bugs/tests/a-full-run-on-shared-cores.md): only WRITES_RESUME broke, and three of them matched 0.3.0 on cores of their own
 - [the-idle-check-looked-late](bugs/tests/the-idle-check-looked-late.md): the simulator took traffic just before its deadline for late
