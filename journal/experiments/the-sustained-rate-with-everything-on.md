@@ -72,3 +72,19 @@ There wasn't time for six searches, so three of the runs are at fixed rates. The
 
 **The cores bind now.** Of a node's 3.4, the client loops take 1.15, the engine 0.71, the hot links 0.55, the bucket 0.40, storage 0.29 and the flusher 0.24. The engine still waits for a core for 0.16 of the time.
 In a profile at 80,000, a third of all samples were in the kernel, which on loopback includes waking the receiver, and no method of ours had over 2%.
+
+## At a fixed 150,000
+
+Two builds took turns under `benchmarks/service --rate 150000 --warmup 70`, to see whether the later changes to the bucket and to handovers had cost anything. Every message was verified.
+
+| build | carried of 450,000 | quiet ack p50; p99, ms | µs a message | the host took | limits |
+|---|--:|---|--:|--:|---|
+| `d8555903` | 449,297 | 11.1; 64 | 22.7 | 1.2% | over |
+| | 449,887 | 7.6; 42 | 22.8 | 0.0% | within |
+| | 440,118, stopped after 17 s | 24; 93 | 25.7 | 5.8% | behind |
+| `c8e3a86f` | 449,752 | 9.5; 60 | 22.8 | 0.1% | over |
+| | 449,813 | 7.7; 39 | 22.8 | 0.0% | within |
+| | 449,865 | 10.5; 53 | 23.2 | 0.4% | over |
+
+They don't differ. **150,000 is carried, but within the limits in only one run of three.** Nodes use 3.4 of their four cores, so CPU binds.
+Only the later build counted failed requests to the bucket, about 110 a run. Its samples may be meeting the objects that the script has emptied, which wasn't checked.

@@ -21,3 +21,11 @@ So nearly all of that stall was there before the fault. CI's history wasn't kept
 | **Begin the next fault only when every steady writer is within 3 s** | Chosen. The checker already assumes that the last fault is over. Its limits are unchanged, and a backlog that doesn't go in 90 s is a new way to fail |
 
 What the test no longer does by chance is to strike a cluster that is working off a backlog.
+
+## A backlog that outlasted its own 60 s
+
+A full run of 757674b8, on a machine with nothing else to do, failed `OLD_DISKS`. After `OLD_DISK_MEETS_LAGGARD` all partitions took writes again within 26 s, and the other three producers were then within 4 s.
+The hot one had 25 s of messages queued, and for half a minute got only the 500 a second that it adds. It was still 19 s behind when the 60 s ended, and had caught up 25 s later. The CPU wait was 85%, and no other promise broke.
+
+**This one is the system's, and isn't fixed.** Five nodes that have just started use all of four cores for 1,500 small writes a second. The test wasn't changed or run again. Two earlier full runs of the new data path had passed this case.
+The profile above says where to look: compiling, interpreting, and code that still counts for the optimising compiler.
