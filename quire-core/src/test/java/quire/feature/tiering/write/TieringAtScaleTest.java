@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +97,8 @@ class TieringAtScaleTest {
     @Test
     void aJournalThatCannotCommitDoesNotKeepTheNodesOtherJournalsFromTheirPasses() {
         var leader = new LoneLeader(OBJECT_BYTES, JournalKind.HOT);
+        // A sample would find the pretended object missing, and bring on a pass before the one that is wanted.
+        var _ = leader.service.samples.run(CompletableFuture<Boolean>::new);
         Topic topic = leader.createTopic(1, ofDays(7));
         leader.pretendToTier(topic, 100_000);
         leader.runFor(ofMinutes(20));
