@@ -50,3 +50,8 @@ Of edits to tests that were new in that range, I read those that looked like rep
 | `NodeProcess` | Ticks in turns, as in the product. It reshuffled every seed. Its author saw an untraced 93 ms miss in `RestorePlanTest`, which now passes unfixed |
 | `TenantSharesTest`, `TierReaderTest`, `SqsFuzzTest`, `SqsCallsTest`, `BufferLoansTest`, `FullLinkTest` | Repairs to new cases; same limits |
 | About 25 others, and the formats' records | Signatures and fixtures only |
+
+## Changed or failed after the review
+
+- `TieringAtScaleTest.aJournalThatCannotCommit…` failed from 6dbb6b8e on, and passed with the sampler off. Its object is only pretended, so a sample finds it missing. The test now holds the samples' slot; its times and assertions are the same. Nobody else has reviewed that.
+- `PeerLinksTest.aNodeThatStopsIsReported…` never saw the broken link in one full run of two. It wasn't traced or changed. It stops a node by ending its loop, which may leave a connection open that is on its way to a hot loop.
