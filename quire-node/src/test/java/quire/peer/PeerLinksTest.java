@@ -460,7 +460,11 @@ class PeerLinksTest {
             }
         }
 
+        /** As a node does it. The loops' end alone would miss a connection that is on its way from one to another. */
         void stop() {
+            if (!loop.isShuttingDown()) {
+                links.close();
+            }
             loop.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
         }
 
