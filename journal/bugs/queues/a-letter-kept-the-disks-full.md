@@ -38,3 +38,12 @@ The queue's own entries were refused too, so it now appends those that retention
 giving up a letter, which DeleteRecords does. Until an upgrade is finalised, only scarce disks have the larger overdraft.
 
 **Tests.** `DyingMessagesTest.letterPassesFullDisks…` and `letterPassesASuspension…`, `retentionFreesDisksWhoseReserveIsGone…`, `DiskOverdraftTest`, and `LettersOnFullDisksTest` on real nodes.
+
+## Letters that freed nothing
+
+`LettersOnFullDisksTest` then failed once in CI, and in two runs of three on starved cores: 609 letters had been written, and retention still stood at the 95th.
+
+**Cause.** After a failure, every other try begins further on, so that a message which can't be copied holds up no other. It stays further on for as long as it succeeds. When retention fell due during such a try, the later letters
+took the whole overdraft, while the first still held retention back. That is probably also why the first patch made room in only two runs of three.
+
+**Fix.** Only a try that begins with the queue's first dying message may overdraw. `DyingMessagesTest.lettersPassAnObstacleOnlyInTheirOrder` fails without it.

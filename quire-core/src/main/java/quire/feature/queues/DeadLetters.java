@@ -182,11 +182,16 @@ final class DeadLetters {
                 .thenCompose(batches -> node.abortsAmong(batches, source, queue.route, first)
                         .thenCompose(
                                 aborts -> node.parse(host, () -> host.deadLettersOf(batches, dying, aborts, postmark))))
-                .thenCompose(letters -> send(host, postmark, letters.batch(), first < queue.overdueBefore)
+                .thenCompose(letters -> send(host, postmark, letters.batch(), holdsRetentionBack(first))
                         .thenRun(() -> {
                             node.counters.deadLettered.add(bury(letters.copied(), Long.MAX_VALUE, Fate.DEAD_LETTERED));
                             bury(dying, letters.endOffset(), Fate.SKIPPED);
                         }));
+    }
+
+    /** Only the first does. Later ones would use up the overdraft, and free nothing. */
+    private boolean holdsRetentionBack(long offset) {
+        return offset < queue.overdueBefore && offset <= messages.firstOffset();
     }
 
     /** A letter is part of no transaction, so it waits to say how its message's has ended. */

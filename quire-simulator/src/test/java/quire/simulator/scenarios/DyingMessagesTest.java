@@ -97,6 +97,25 @@ class DyingMessagesTest extends QueueStory {
         checkThatOnlyAnOverdueLetterPasses(letters, "suspended");
     }
 
+    /** Tries take turns to begin with the first letter and further on, and later ones would use up the overdraft and free nothing. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void lettersPassAnObstacleOnlyInTheirOrder(int secondsOfTries) {
+        SimulatedPartition letters = createLetters();
+        configure(QueueSettings.DEAD_LETTER_TOPIC, "letters");
+        jobs.fill(47);
+        take(worker, 50);
+        cluster.administer(new TenantCommand.SetSuspended(jobs.topic().tenant(), true));
+        cluster.runFor(ofSeconds(1));
+        say(1, 50, Acknowledgement.Type.REJECT);
+        cluster.runFor(ofSeconds(secondsOfTries));
+
+        retainBriefly();
+
+        assertThat(letters.consumeAll()).first().asString().startsWith("[1-");
+        assertThat(jobs.startOffset()).isEqualTo(50);
+    }
+
     @Test
     void noLetterTakesItsTenantBeyondTwiceItsQuota() {
         SimulatedPartition letters = createLetters();
