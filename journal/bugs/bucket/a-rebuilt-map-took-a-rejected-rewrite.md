@@ -14,6 +14,10 @@ If all copies fail, the map has a gap, so that none is swept up. The price is th
 **Not chosen.** Reading every extent would cover a listing that omits the original too, but a hot journal's week would be downloaded while its readers wait. Rivals are only what was lately rewritten or uploaded twice.
 Deleting a rejected rewrite at once fails if the leader dies first.
 
-**What is left.** If the rebuild's listing also omits the original, the rewrite seems to have no rival, and is taken unread.
+**A third fault.** If the rebuild's listing also omitted the original, the rewrite seemed to have no rival, and was taken unread. That stayed open at first.
+No rebuild can tell, so the guard is now at the sweep, which is what destroys the original (`Orphans`). Before an orphan with evicted messages is retired, the map's extents for those are read, unless the mark of proofs covers them.
+If one is damaged, the orphan stays, the same pass copies from it, and a later one sweeps it up. Until that pass, up to six hours, the messages can't be read. A journal whose objects are all proven reads nothing more.
 
-**Test.** `MapRebuildTest.aRejectedRewriteDoesNotDisplaceItsOriginals`.
+Making the map anew once more would have needed less code. But an orphan that has only a part of a damaged extent would then open a gap, and all before it would be unreadable too.
+
+**Tests.** `MapRebuildTest.aRejectedRewriteDoesNotDisplaceItsOriginals`, `originalsThatTheRebuildsListingLeftOut…` and `anOrphanThatTheBucketRefusesToShowStays`.

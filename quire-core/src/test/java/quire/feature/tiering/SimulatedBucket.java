@@ -58,6 +58,7 @@ public final class SimulatedBucket implements Bucket {
     private Predicate<String> refused = _ -> false;
     private Predicate<String> undeletable = _ -> false;
     private Predicate<String> denied = _ -> false;
+    private Predicate<String> unlisted = _ -> false;
 
     private boolean refusesVersions;
     private long gets;
@@ -86,6 +87,11 @@ public final class SimulatedBucket implements Bucket {
     /** GETs of these keys are denied from now on. */
     public void deny(Predicate<String> keys) {
         denied = keys;
+    }
+
+    /** Listings leave these keys out from now on. */
+    public void unlist(Predicate<String> keys) {
+        unlisted = keys;
     }
 
     /** It keeps versions, and the login may neither list nor delete them. So a deletion only hides an object. */
@@ -220,6 +226,7 @@ public final class SimulatedBucket implements Bucket {
     public CompletableFuture<List<Listed>> list(String startingWith, String after) {
         return call(() -> objects.tailMap(after, false).entrySet().stream()
                 .filter(object -> object.getKey().startsWith(startingWith) && !strikes(Fault.KEY_UNLISTED))
+                .filter(object -> !unlisted.test(object.getKey()))
                 .limit(MAX_KEYS)
                 .map(object -> new Listed(object.getKey(), object.getValue().length))
                 .toList());

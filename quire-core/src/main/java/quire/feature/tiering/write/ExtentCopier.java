@@ -22,7 +22,7 @@ import quire.spi.PieceView;
 
 /**
  * Copies the retained batches of some objects into new ones, piece by piece, so that neighbouring extents join up. What the bucket has
- * lost is taken from the disk, if it is still there. It reads ahead, and fills the next object while earlier ones are uploaded.
+ * lost is taken from the disk or an orphan, if it is still there. It reads ahead, and fills the next object while earlier ones are uploaded.
  */
 final class ExtentCopier {
     /** Beside the one that is being filled. */
@@ -32,6 +32,7 @@ final class ExtentCopier {
 
     private final LeaderTerm term;
     private final MapEdit edit;
+    private final Orphans orphans;
     private final Set<ObjectName> lost;
     private final Set<ObjectName> unreadable;
     private final int objectBytes;
@@ -52,10 +53,11 @@ final class ExtentCopier {
      * @param unreadable gets each object of which some retained batches can't be had. Its other extents are still copied.
      */
     ExtentCopier(
-            LeaderTerm term, MapEdit edit, List<ObjectUse> objects, Set<ObjectName> lost, Set<ObjectName> unreadable) {
+            LeaderTerm term, MapEdit edit, Orphans orphans, List<ObjectUse> objects, Set<ObjectName> lost, Set<ObjectName> unreadable) {
         this.lost = lost;
         this.term = term;
         this.edit = edit;
+        this.orphans = orphans;
         this.unreadable = unreadable;
         this.objectBytes = term.bucket.settings().objectBytes();
         this.readBytes = objectBytes / 8;
@@ -143,22 +145,31 @@ final class ExtentCopier {
         return isTrimmed ? copy(extent) : completedFuture(null);
     }
 
-    /** Completes on the worker, with false if neither the bucket nor the disk has the next batch. */
+    /** Completes on the worker, with false if nothing has the next batch. */
     private CompletableFuture<Boolean> copySome(Extent extent) {
-        if (missing.contains(extent.place().object())) {
-            return completedFuture(copyLocally(extent));
+        List<Extent> spares = orphans.sparesOf(extent, offset);
+        CompletableFuture<Boolean> copied = missing.contains(extent.place().object())
+                ? completedFuture(copyLocally(extent))
+                : prefetch.read(extent, offset)
+                        .thenCompose(batches -> batches.isEmpty() ? readAlone(extent) : completedFuture(batches))
+                        .thenApplyAsync(batches -> add(extent, batches) || copyLocally(extent), term.bucket.worker());
+        for (Extent spare : spares) {
+            copied = copied.thenCompose(hasCopied -> hasCopied
+                    ? completedFuture(true)
+                    : readAlone(spare).thenApplyAsync(batches -> add(extent, batches), term.bucket.worker()));
         }
-        return prefetch.read(extent, offset)
-                .thenCompose(batches -> batches.isEmpty() ? readAlone(extent) : completedFuture(batches))
-                .thenApplyAsync(
-                        batches -> {
-                            for (BatchView batch : batches) {
-                                writer().add(extent.piece(), batch);
-                                offset = batch.endOffset();
-                            }
-                            return !batches.isEmpty() || copyLocally(extent);
-                        },
-                        term.bucket.worker());
+        return copied;
+    }
+
+    /** Returns whether there were any. Those from a spare may go on beyond the extent. */
+    private boolean add(Extent extent, List<BatchView> batches) {
+        for (BatchView batch : batches) {
+            if (offset < extent.span().endOffset()) {
+                writer().add(extent.piece(), batch);
+                offset = batch.endOffset();
+            }
+        }
+        return !batches.isEmpty();
     }
 
     /** None if the bucket has lost them. */

@@ -1,6 +1,7 @@
 package quire.feature.tiering.write;
 
 import static quire.model.WatchedFuture.completedFuture;
+import static quire.model.WatchedFuture.failedFuture;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,11 +10,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import quire.feature.tiering.bucket.Failures;
+import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
+import quire.feature.tiering.object.ObjectReader;
 
 /** Lists a journal's objects. The listing may leave some out, so nothing is taken for absent on its word. */
 final class FolderListing {
-    record Found(ObjectName name, long sizeBytes) {}
+    record Found(ObjectName name, long sizeBytes) {
+        /** Empty if the object is gone or damaged, or has no messages. */
+        CompletableFuture<List<Extent>> directory(LeaderTerm term) {
+            term.requireLeading();
+            return term.bucket
+                    .checked(() -> new ObjectReader(term.bucket.bucket()).directory(name, sizeBytes))
+                    .exceptionallyCompose(
+                            failure -> Failures.isLoss(failure) ? completedFuture(List.of()) : failedFuture(failure));
+        }
+    }
 
     private FolderListing() {}
 

@@ -35,6 +35,7 @@ final class MapPass {
 
     private final LeaderTerm term;
     private final MapEdit edit;
+    private final Orphans orphans;
     private final RetentionClasses classes;
 
     /** A restore by an earlier release would take an expired object that is gone for a lost one. */
@@ -63,6 +64,7 @@ final class MapPass {
     MapPass(LeaderTerm term, PassMarks marks, boolean isThorough, Set<ObjectName> lost, Set<ObjectName> unreadable) {
         this.term = term;
         this.edit = new MapEdit(term);
+        this.orphans = new Orphans(term, edit);
         this.classes = new RetentionClasses(term.service.node.cluster().catalog(), term.bucket.settings());
         this.tellsExpiry = term.service.node.cluster().versions().allows(3);
         this.marks = marks;
@@ -103,11 +105,12 @@ final class MapPass {
     }
 
     private CompletableFuture<Void> compareWithListing() {
-        List<ObjectName> strangers = new ArrayList<>();
-        Set<ObjectName> unlisted = uses.values().stream()
+        List<FolderListing.Found> strangers = new ArrayList<>();
+        List<ObjectName> live = uses.values().stream()
                 .filter(use -> !use.isDead())
                 .map(use -> use.name)
-                .collect(Collectors.toCollection(LinkedHashSet::new));
+                .toList();
+        Set<ObjectName> unlisted = new LinkedHashSet<>(live);
         boolean ownsSources = term.restoration().ownsSources();
         Set<Long> usedClusters = unlisted.stream().map(ObjectName::clusterId).collect(Collectors.toSet());
         return FolderListing.forEachPage(term, source -> ownsSources || usedClusters.contains(source), page -> {
@@ -116,16 +119,18 @@ final class MapPass {
                         if (isUnknown(found.name())
                                 && (ownsSources || found.name().clusterId() == term.clusterId())
                                 && strangers.size() < MAX_ORPHANS) {
-                            strangers.add(found.name());
+                            strangers.add(found);
                         }
                     }
                     return completedFuture(null);
                 })
-                .thenRunAsync(
-                        () -> strangers.stream()
-                                .filter(this::canNeverCount)
-                                .forEach(orphan -> edit.retire(orphan, false)),
+                .thenApplyAsync(
+                        _ -> strangers.stream()
+                                .filter(stranger -> canNeverCount(stranger.name()))
+                                .toList(),
                         term.engine)
+                .thenComposeAsync(found -> orphans.retire(found, live), term.bucket.worker())
+                .thenRun(() -> lost.addAll(orphans.damaged()))
                 .thenCompose(_ -> term.forEach(
                         unlisted.stream().limit(RewritePlan.MAX_OBJECTS).toList(), this::noteIfLost));
     }
@@ -196,7 +201,7 @@ final class MapPass {
     private CompletableFuture<Void> rewrite(Set<ObjectUse> chosen) {
         Map<Integer, List<ObjectUse>> byClass =
                 chosen.stream().collect(Collectors.groupingBy(use -> classes.ofRetention(use.keptMillis)));
-        return term.forEach(byClass.values(), objects -> new ExtentCopier(term, edit, objects, lost, unreadable).run())
+        return term.forEach(byClass.values(), objects -> new ExtentCopier(term, edit, orphans, objects, lost, unreadable).run())
                 .thenRun(() -> {
                     long deadBytes = 0;
                     for (ObjectUse use : uses.values()) {

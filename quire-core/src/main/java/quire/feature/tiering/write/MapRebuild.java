@@ -17,7 +17,6 @@ import quire.feature.tiering.bucket.AtOnce;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
-import quire.feature.tiering.object.ObjectReader;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.object.Span;
 import quire.feature.tiering.state.TierEntry;
@@ -141,16 +140,7 @@ final class MapRebuild {
 
     private CompletableFuture<?> readDirectories(List<FolderListing.Found> objects) {
         objects.forEach(object -> listed.add(object.name()));
-        return AtOnce.forEach(objects, DIRECTORIES_AT_ONCE, term.bucket.worker(), this::readDirectory);
-    }
-
-    private CompletableFuture<?> readDirectory(FolderListing.Found object) {
-        term.requireLeading();
-        return term.bucket
-                .checked(() -> new ObjectReader(term.bucket.bucket()).directory(object.name(), object.sizeBytes()))
-                .exceptionallyCompose(failure ->
-                        Failures.isLoss(failure) ? completedFuture(List.of()) : WatchedFuture.failedFuture(failure))
-                .thenAccept(this::onFound);
+        return AtOnce.forEach(objects, DIRECTORIES_AT_ONCE, term.bucket.worker(), object -> object.directory(term).thenAccept(this::onFound));
     }
 
     private synchronized void onFound(List<Extent> extents) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,16 +73,8 @@ class MapRebuildTest {
     @ValueSource(ints = {1, 3})
     void aRejectedRewriteDoesNotDisplaceItsOriginals(int originals) {
         Topic topic = leader.createTopic(2, Duration.ofDays(7));
-        long bulk = leader.createTopic(1, Duration.ofDays(7)).partitionId(0);
-        for (int object = 0; object < originals; object++) {
-            leader.write(topic.partitionId(0), 1000);
-            leader.write(topic.partitionId(1), 100);
-            leader.write(bulk, 20_000);
-            leader.runFor(LoneLeader.UPLOAD.plusMinutes(1));
-        }
-        leader.runFor(ofHours(2));
-        assertThat(leader.state.localBytes()).isZero();
-        List<String> garbled = garbleTheNextObjectAndLoseTheMap();
+        long bulk = evictBesideBulk(topic, originals);
+        List<String> garbled = garbleTheNextObjectAndLoseTheMap(() -> {});
 
         leader.commit(new Payload.DeletePartitions(List.of(bulk)));
         leader.runFor(ofHours(48));
@@ -91,8 +84,66 @@ class MapRebuildTest {
         leader.assertAllIsInTheBucket(topic.partitionId(1));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void originalsThatTheRebuildsListingLeftOutMendTheRejectedRewriteAndAreThenSweptUp(int count) {
+        Topic topic = leader.createTopic(2, Duration.ofDays(7));
+        Set<String> originals = takeARejectedRewriteUnread(topic, count);
+
+        leader.runFor(ofHours(48));
+
+        leader.assertAllIsInTheBucket(topic.partitionId(0));
+        leader.assertAllIsInTheBucket(topic.partitionId(1));
+        assertThat(leader.bucket.objects().keySet()).doesNotContainAnyElementsOf(originals);
+    }
+
+    @Test
+    void anOrphanThatTheBucketRefusesToShowStays() {
+        Topic topic = leader.createTopic(2, Duration.ofDays(7));
+        Set<String> originals = takeARejectedRewriteUnread(topic, 1);
+
+        leader.bucket.deny(originals::contains);
+        leader.runFor(ofHours(48));
+        leader.bucket.deny(_ -> false);
+        leader.runFor(ofHours(24));
+
+        leader.assertAllIsInTheBucket(topic.partitionId(0));
+    }
+
+    /** Gives the keys of the originals, which the bucket didn't list while the map was made anew. */
+    private Set<String> takeARejectedRewriteUnread(Topic topic, int count) {
+        long bulk = evictBesideBulk(topic, count);
+        Set<String> originals = leader.extentsOf(topic.partitionId(0)).stream()
+                .map(extent -> extent.place().object().key())
+                .collect(Collectors.toSet());
+        List<String> garbled = garbleTheNextObjectAndLoseTheMap(() -> leader.bucket.unlist(originals::contains));
+        leader.commit(new Payload.DeletePartitions(List.of(bulk)));
+        for (int minute = 0; minute < 24 * 60 && leader.tiers().rebuiltPosition() == 0; minute++) {
+            leader.runFor(Duration.ofMinutes(1));
+        }
+        leader.bucket.unlist(_ -> false);
+        assertThat(leader.extentsOf(topic.partitionId(0)))
+                .extracting(extent -> extent.place().object().key())
+                .isEqualTo(garbled);
+        return originals;
+    }
+
+    /** Gives the partition that fills most of each object. */
+    private long evictBesideBulk(Topic topic, int objects) {
+        long bulk = leader.createTopic(1, Duration.ofDays(7)).partitionId(0);
+        for (int object = 0; object < objects; object++) {
+            leader.write(topic.partitionId(0), 1000);
+            leader.write(topic.partitionId(1), 100);
+            leader.write(bulk, 20_000);
+            leader.runFor(LoneLeader.UPLOAD.plusMinutes(1));
+        }
+        leader.runFor(ofHours(2));
+        assertThat(leader.state.localBytes()).isZero();
+        return bulk;
+    }
+
     /** Gives its key, once there is one. The wrong bit is in its first batch. */
-    private List<String> garbleTheNextObjectAndLoseTheMap() {
+    private List<String> garbleTheNextObjectAndLoseTheMap(Runnable alsoThen) {
         Set<String> earlier = Set.copyOf(leader.bucket.objects().keySet());
         List<String> garbled = new ArrayList<>();
         leader.beforeEachCall = () -> {
@@ -104,6 +155,7 @@ class MapRebuildTest {
             });
             if (!garbled.isEmpty()) {
                 leader.beforeEachCall = () -> {};
+                alsoThen.run();
                 leader.tiers()
                         .map()
                         .runs()
