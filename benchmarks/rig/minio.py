@@ -18,8 +18,9 @@ INSTALLED = ROOT / ".tools/minio"
 LOCAL_SECONDS = 5
 UPLOAD_SECONDS = 30
 S3_MILLIS = 30
+SAMPLES = "bucket.sample.blocks"
 
-# Nodes read an object back after its upload, and its end when they evict it. Later only their samples do, and consumers that are far behind.
+# Nodes read an object back after its upload, and its end when they evict it. Later only consumers that are far behind do, and samples.
 FORGET_SECONDS = 40
 # Smaller objects may be maps or backups, which nodes do read again.
 FORGET_BYTES = 8 << 20
@@ -73,6 +74,9 @@ def bucket(cluster, port, cores, millis=0, forgets=True):
         "bucket.local.seconds": LOCAL_SECONDS,
         "bucket.upload.seconds": UPLOAD_SECONDS,
     }
+    # Samples would rightly report the objects that have lost their bytes. Older builds have none, or no such setting.
+    if forgets and SAMPLES in subprocess.check_output([cluster.options.quire, "settings"], text=True):
+        cluster.own_settings[SAMPLES] = 0
     environment = os.environ | {
         "HOME": str(home),
         "MINIO_ROOT_USER": "local",

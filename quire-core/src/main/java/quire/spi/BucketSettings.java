@@ -7,9 +7,16 @@ package quire.spi;
  * @param blockBytes the most that is checked and read as one, but for a larger batch
  * @param memoryBytes the most that a node's downloads and their caches take. Its uploads take up to twice that, off the heap.
  * @param backupMillis how long a backup is kept once there is a later one; 0 if none are made
+ * @param sampleBlocks how many each journal's leader reads back in a round of samples
  */
 public record BucketSettings(
-        long localMillis, long uploadMillis, int objectBytes, int blockBytes, long memoryBytes, long backupMillis) {
+        long localMillis, long uploadMillis, int objectBytes, int blockBytes, long memoryBytes, long backupMillis, int sampleBlocks) {
+    public static final int USUAL_SAMPLE_BLOCKS = 4;
+
+    public BucketSettings(long localMillis, long uploadMillis, int objectBytes, int blockBytes, long memoryBytes, long backupMillis) {
+        this(localMillis, uploadMillis, objectBytes, blockBytes, memoryBytes, backupMillis, USUAL_SAMPLE_BLOCKS);
+    }
+
     /** Without backups. */
     public BucketSettings(long localMillis, long uploadMillis, int objectBytes, int blockBytes, long memoryBytes) {
         this(localMillis, uploadMillis, objectBytes, blockBytes, memoryBytes, 0);

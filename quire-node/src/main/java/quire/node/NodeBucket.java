@@ -59,7 +59,7 @@ final class NodeBucket {
                         (int) Math.min(MAX_OBJECT_BYTES, heapBytes / 32),
                         ObjectWriter.BLOCK_BYTES,
                         Math.min(MAX_MEMORY_BYTES, heapBytes / 8),
-                        1000L * BACKUPS_KEPT * settings.get(Settings.BUCKET_UPLOAD_SECONDS)),
+                        1000L * BACKUPS_KEPT * settings.get(Settings.BUCKET_UPLOAD_SECONDS), settings.get(Settings.BUCKET_SAMPLE_BLOCKS)),
                 worker.get(),
                 new Random(),
                 System::currentTimeMillis,

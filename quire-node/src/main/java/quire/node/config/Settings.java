@@ -18,6 +18,7 @@ import quire.input.InputException;
 import quire.input.PropertiesFile;
 import quire.input.TextFile;
 import quire.model.metadata.Topic;
+import quire.spi.BucketSettings;
 
 /**
  * Every setting of a node, and the values that one node was given. After adding one, regenerate the reference with
@@ -279,6 +280,14 @@ public final class Settings {
                     0,
                     Integer.MAX_VALUE,
                     "How long messages stay on the nodes' disks. They stay longer if they aren't in the bucket yet, and go sooner if a disk is filling."));
+
+    public static final Setting<Integer> BUCKET_SAMPLE_BLOCKS = define(
+            Setting.integer(
+                    "bucket.sample.blocks",
+                    BucketSettings.USUAL_SAMPLE_BLOCKS,
+                    0,
+                    64,
+                    "How many blocks each journal's leader [reads back at random](../internals/tiering.md#samples) in a round, which by default is every ten minutes. With 0, only readers and `quire tier verify` notice damaged messages."));
 
     public static final Setting<Integer> BUCKET_UPLOAD_SECONDS = define(
             Setting.integer(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import quire.feature.tiering.SimulatedBucket;
 import quire.feature.tiering.object.Extent;
 
 /** Nobody reads the messages, and the damage is of a kind that no listing shows. */
@@ -39,6 +40,33 @@ class SamplingTest extends TieringStory {
 
         flipABitOf(damaged);
         await(() -> warnings().isEmpty(), PASS.multipliedBy(3));
+    }
+
+    @Test
+    void anObjectThatTheBucketAloneRefusesIsReportedUntilItIsServedAgain() {
+        orders.fill(100);
+        await(() -> state().localBytes() == 0, ofSeconds(90));
+        cluster.runFor(PASS);
+        String key = extents().getFirst().place().object().key();
+        bucket.deny(key::equals);
+
+        await(() -> warnings().stream().anyMatch(warning -> warning.contains("lost or damaged") && warning.contains(key)), PASS);
+
+        bucket.deny(_ -> false);
+        await(() -> warnings().isEmpty(), PASS.multipliedBy(3));
+    }
+
+    @Test
+    void anOutageIsNotTakenForDamage() {
+        orders.fill(100);
+        await(() -> state().localBytes() == 0, ofSeconds(90));
+        bucket.inject(SimulatedBucket.Fault.UNAVAILABLE, 1);
+
+        for (int second = 0; second < PASS.toSeconds(); second++) {
+            cluster.runFor(ofSeconds(1));
+            assertThat(warnings()).noneMatch(warning -> warning.contains("lost or damaged"));
+        }
+        bucket.heal();
     }
 
     @Test

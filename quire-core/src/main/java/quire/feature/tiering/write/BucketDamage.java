@@ -19,7 +19,7 @@ final class BucketDamage {
     private static final int SEARCHES_FOR_A_LOST_OBJECT = 5;
 
     /** An object that the bucket refuses so many times running, while it serves others, is as good as lost. */
-    private static final int REFUSALS_OF_A_LOST_OBJECT = 3;
+    static final int REFUSALS_OF_A_LOST_OBJECT = 3;
 
     private final int journal;
 

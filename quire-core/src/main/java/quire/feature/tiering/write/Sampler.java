@@ -4,8 +4,10 @@ import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,7 @@ import quire.feature.tiering.object.ReadBack;
 import quire.feature.tiering.state.Run;
 import quire.feature.tiering.state.TierMap;
 import quire.model.budget.Work;
+import quire.spi.BucketException;
 import quire.spi.PieceView;
 
 /**
@@ -24,8 +27,6 @@ import quire.spi.PieceView;
  * the disk has it, and reported if not. It looks at that again in each round, so the report lasts for as long as the damage does.
  */
 final class Sampler {
-    private static final int BLOCKS_PER_ROUND = 4;
-
     /** A leaf may list nothing but what is dead or retired. */
     private static final int MAX_LEAVES_PER_ROUND = 3;
 
@@ -40,7 +41,9 @@ final class Sampler {
     /** This and the next two belong to the round that is under way. */
     private final SplittableRandom random;
 
-    private final Set<Sample> watched = new LinkedHashSet<>();
+    /** With how many times running the bucket has refused each, while it served other requests. */
+    private final Map<Sample, Integer> watched = new LinkedHashMap<>();
+
     private final Set<ObjectName> damaged = new LinkedHashSet<>();
     private long lastRoundMillis;
 
@@ -57,6 +60,7 @@ final class Sampler {
         long now = term.journal.nowMillis();
         if (now - lastRoundMillis >= term.times.sampleMillis()
                 && job.isReady()
+                && term.bucket.settings().sampleBlocks() > 0
                 && (term.tiers().liveBytes() > 0 || damage.hasSampledDamage())) {
             lastRoundMillis = now;
             job.start(() -> round(term.tiers().map()));
@@ -65,7 +69,7 @@ final class Sampler {
 
     private CompletableFuture<Void> round(TierMap map) {
         damaged.clear();
-        return term.forEach(List.copyOf(watched), sample -> checkAgain(map, sample))
+        return term.forEach(List.copyOf(watched.keySet()), sample -> checkAgain(map, sample))
                 .thenCompose(_ -> draw(map, MAX_LEAVES_PER_ROUND))
                 .thenCompose(extents -> term.forEach(extents, extent -> check(extent, anyOffsetOf(extent))))
                 .thenRunAsync(() -> damage.onSampled(damaged), term.engine)
@@ -89,7 +93,7 @@ final class Sampler {
                     left.removeIf(extent ->
                             retainedFrom(extent.piece()) >= extent.span().endOffset());
                     List<Extent> drawn = new ArrayList<>();
-                    while (drawn.size() < BLOCKS_PER_ROUND && !left.isEmpty()) {
+                    while (drawn.size() < term.bucket.settings().sampleBlocks() && !left.isEmpty()) {
                         drawn.add(left.remove(random.nextInt(left.size())));
                     }
                     return drawn.isEmpty() ? draw(map, leaves - 1) : completedFuture(drawn);
@@ -154,15 +158,31 @@ final class Sampler {
                 .thenCompose(_ -> new ReadBack(term.bucket).blockOf(extent, offset))
                 .thenRun(() -> watched.remove(sample))
                 .exceptionallyCompose(failure -> {
-                    if (!Failures.isLoss(failure)) {
-                        return failedFuture(failure);
+                    ObjectName object = extent.place().object();
+                    if (Failures.isLoss(failure)) {
+                        // If a pass has had the object deleted meanwhile, the next finds nothing to mend.
+                        damaged.add(object);
+                        watch(sample, 0);
+                        return completedFuture(null);
                     }
-                    // If a pass has had the object deleted meanwhile, the next finds nothing to mend.
-                    damaged.add(extent.place().object());
-                    if (watched.size() < MAX_WATCHED) {
-                        watched.add(sample);
-                    }
-                    return completedFuture(null);
+                    return Failures.cause(failure) instanceof BucketException
+                            ? term.bucket.confirmUsable().thenRun(() -> onRefused(sample, object))
+                            : failedFuture(failure);
                 });
+    }
+
+    /** A store that finds the damage itself may only hang up, as MinIO does. */
+    private void onRefused(Sample sample, ObjectName object) {
+        int refusals = watched.getOrDefault(sample, 0) + 1;
+        watch(sample, refusals);
+        if (refusals >= BucketDamage.REFUSALS_OF_A_LOST_OBJECT) {
+            damaged.add(object);
+        }
+    }
+
+    private void watch(Sample sample, int refusals) {
+        if (watched.size() < MAX_WATCHED || watched.containsKey(sample)) {
+            watched.put(sample, refusals);
+        }
     }
 }
