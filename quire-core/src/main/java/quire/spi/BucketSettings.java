@@ -10,10 +10,17 @@ package quire.spi;
  * @param sampleBlocks how many each journal's leader reads back in a round of samples
  */
 public record BucketSettings(
-        long localMillis, long uploadMillis, int objectBytes, int blockBytes, long memoryBytes, long backupMillis, int sampleBlocks) {
+        long localMillis,
+        long uploadMillis,
+        int objectBytes,
+        int blockBytes,
+        long memoryBytes,
+        long backupMillis,
+        int sampleBlocks) {
     public static final int USUAL_SAMPLE_BLOCKS = 4;
 
-    public BucketSettings(long localMillis, long uploadMillis, int objectBytes, int blockBytes, long memoryBytes, long backupMillis) {
+    public BucketSettings(
+            long localMillis, long uploadMillis, int objectBytes, int blockBytes, long memoryBytes, long backupMillis) {
         this(localMillis, uploadMillis, objectBytes, blockBytes, memoryBytes, backupMillis, USUAL_SAMPLE_BLOCKS);
     }
 

@@ -50,7 +50,10 @@ class SamplingTest extends TieringStory {
         String key = extents().getFirst().place().object().key();
         bucket.deny(key::equals);
 
-        await(() -> warnings().stream().anyMatch(warning -> warning.contains("lost or damaged") && warning.contains(key)), PASS);
+        await(
+                () -> warnings().stream()
+                        .anyMatch(warning -> warning.contains("lost or damaged") && warning.contains(key)),
+                PASS);
 
         bucket.deny(_ -> false);
         await(() -> warnings().isEmpty(), PASS.multipliedBy(3));

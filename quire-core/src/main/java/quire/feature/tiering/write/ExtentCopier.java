@@ -53,7 +53,12 @@ final class ExtentCopier {
      * @param unreadable gets each object of which some retained batches can't be had. Its other extents are still copied.
      */
     ExtentCopier(
-            LeaderTerm term, MapEdit edit, Orphans orphans, List<ObjectUse> objects, Set<ObjectName> lost, Set<ObjectName> unreadable) {
+            LeaderTerm term,
+            MapEdit edit,
+            Orphans orphans,
+            List<ObjectUse> objects,
+            Set<ObjectName> lost,
+            Set<ObjectName> unreadable) {
         this.lost = lost;
         this.term = term;
         this.edit = edit;

@@ -201,7 +201,9 @@ final class MapPass {
     private CompletableFuture<Void> rewrite(Set<ObjectUse> chosen) {
         Map<Integer, List<ObjectUse>> byClass =
                 chosen.stream().collect(Collectors.groupingBy(use -> classes.ofRetention(use.keptMillis)));
-        return term.forEach(byClass.values(), objects -> new ExtentCopier(term, edit, orphans, objects, lost, unreadable).run())
+        return term.forEach(
+                        byClass.values(),
+                        objects -> new ExtentCopier(term, edit, orphans, objects, lost, unreadable).run())
                 .thenRun(() -> {
                     long deadBytes = 0;
                     for (ObjectUse use : uses.values()) {

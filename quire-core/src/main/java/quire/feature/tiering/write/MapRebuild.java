@@ -140,7 +140,11 @@ final class MapRebuild {
 
     private CompletableFuture<?> readDirectories(List<FolderListing.Found> objects) {
         objects.forEach(object -> listed.add(object.name()));
-        return AtOnce.forEach(objects, DIRECTORIES_AT_ONCE, term.bucket.worker(), object -> object.directory(term).thenAccept(this::onFound));
+        return AtOnce.forEach(
+                objects,
+                DIRECTORIES_AT_ONCE,
+                term.bucket.worker(),
+                object -> object.directory(term).thenAccept(this::onFound));
     }
 
     private synchronized void onFound(List<Extent> extents) {

@@ -51,7 +51,8 @@ final class Orphans {
             orphans.forEach(orphan -> edit.retire(orphan.name(), false));
             return completedFuture(null);
         }
-        return term.forEach(orphans.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList(), this::judge);
+        return term.forEach(
+                orphans.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList(), this::judge);
     }
 
     /** One that awaits its proof is still on the disks. */
