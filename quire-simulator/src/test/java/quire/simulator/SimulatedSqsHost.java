@@ -14,7 +14,7 @@ import quire.model.entry.BatchBytes;
 /** Takes each offset of an {@link Attempt}'s batch for a message, whose content is the batch's text. */
 public record SimulatedSqsHost(SimulatedCluster cluster, int paddingBytes) implements SqsHost {
     /** The text of a batch that isn't due before its timestamp. */
-    static final String DELAYED = "a delayed job";
+    public static final String DELAYED = "a delayed job";
 
     private static final int MAX_CONTENT_CHARS = 50;
 

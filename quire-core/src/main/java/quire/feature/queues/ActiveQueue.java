@@ -184,6 +184,11 @@ final class ActiveQueue {
         return bucket.answersAt(wanted) ? 0 : piece.localStart();
     }
 
+    /** Whether the messages that {@link #readableFrom} has just kept back will probably be readable in a moment. */
+    boolean awaitsBucket() {
+        return bucket != null && bucket.isAboutToTell();
+    }
+
     /** Where the messages that it may deliver end. */
     long visibleEnd(PieceView piece) {
         return deliveries.settings().readsCommitted()
@@ -268,6 +273,10 @@ final class ActiveQueue {
             deadLetters.buryIfDue(piece);
         }
         serveLine();
+        if (!workers.isEmpty()) {
+            // Keeps the bucket tried, or a worker that seldom asks would get only the local messages.
+            readableFrom(piece, deliveries.firstReadyOffset());
+        }
         if (sqs != null) {
             sqs.serve(piece);
         }

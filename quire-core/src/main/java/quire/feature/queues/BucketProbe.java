@@ -12,6 +12,7 @@ final class BucketProbe {
 
     private final ActiveQueue queue;
     private boolean isTrying;
+    private boolean hasFailed;
     private long trustedUntilMillis;
     private long restsUntilMillis;
 
@@ -19,7 +20,7 @@ final class BucketProbe {
         this.queue = queue;
     }
 
-    /** If it gives false, the queue is stirred when it is worth asking again. */
+    /** The queue is stirred when it is worth asking again. */
     boolean answersAt(long offset) {
         QueueNode node = queue.led.node;
         long nowMillis = queue.led.nowMillis();
@@ -33,10 +34,15 @@ final class BucketProbe {
                     () -> node.onEngine(node.context.partitions().read(topic, queue.route, offset, 1))
                             .whenComplete((_, failure) -> finish(failure == null)));
         }
-        if (!isTrying && nowMillis >= trustedUntilMillis) {
+        if (!isTrying || nowMillis < restsUntilMillis) {
             queue.wakeIn(Math.max(0, restsUntilMillis - nowMillis));
         }
         return nowMillis < trustedUntilMillis;
+    }
+
+    /** Whether a try has just begun, with no sign of trouble, so that its answer is worth waiting for. */
+    boolean isAboutToTell() {
+        return isTrying && !hasFailed && queue.led.nowMillis() < restsUntilMillis;
     }
 
     /** Whether old messages are being kept back. */
@@ -49,6 +55,7 @@ final class BucketProbe {
 
     private void finish(boolean hasAnswered) {
         isTrying = false;
+        hasFailed = !hasAnswered;
         restsUntilMillis = queue.led.nowMillis() + REST_MILLIS;
         trustedUntilMillis = hasAnswered ? queue.led.nowMillis() + TRUST_MILLIS : 0;
         queue.stir();

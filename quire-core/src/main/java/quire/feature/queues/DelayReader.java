@@ -38,6 +38,10 @@ final class DelayReader {
     private final List<Waiter> waiters = new ArrayList<>(0);
     private boolean isCounting;
     private boolean isReading;
+
+    /** Whether a stretch that is due was last left out, for want of the bucket. */
+    private boolean keepsSomeBack;
+
     private long restsUntilMillis;
     private String problem = "";
 
@@ -75,7 +79,7 @@ final class DelayReader {
         long wallMillis = node.host instanceof QueueHost host ? host.wallMillis() : Long.MAX_VALUE;
         return count(patienceMillis).thenApply(_ -> {
             boolean hasJustFailed = !problem.isEmpty() && queue.led.nowMillis() < restsUntilMillis;
-            return (!isCounting && !hasJustFailed) || hasPassed(end, wallMillis);
+            return (!isCounting && !hasJustFailed && !keepsSomeBack) || hasPassed(end, wallMillis);
         });
     }
 
@@ -111,10 +115,12 @@ final class DelayReader {
     void readIfDue(PieceView piece) {
         boolean hasRoom = queue.deliveries.usualReadyCount() < AMPLE_MESSAGES && room() > 0;
         boolean isResting = queue.led.nowMillis() < restsUntilMillis;
+        keepsSomeBack &= hasRoom && queue.deliveries.needsSweeps();
         if (hasRoom && !isReading && queue.deliveries.needsSweeps()) {
             read(piece);
         }
-        if (isCounting && !isReading && !(hasRoom && isResting && problem.isEmpty())) {
+        boolean readsSoon = (hasRoom && isResting && problem.isEmpty()) || (keepsSomeBack && queue.awaitsBucket());
+        if (isCounting && !isReading && !readsSoon) {
             endCount();
         } else if (!waiters.isEmpty()) {
             answerWaiters(queue.led.nowMillis());
@@ -137,6 +143,7 @@ final class DelayReader {
         var window = new Window(
                 queue.readableFrom(piece, sweep.firstWantedOffset(wallMillis)),
                 piece.piece().gaps().skipBack(end));
+        keepsSomeBack = window.from() > 0;
         if (sweep.nextStep(window, wallMillis, nowMillis) instanceof DelaySweep.Step step) {
             isReading = true;
             (node.isInBucket(piece, step.offset()) ? node.bucketReads : node.sweeps)

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import quire.feature.queues.delivery.Deliveries;
 import quire.feature.queues.delivery.Visibility;
+import quire.feature.queues.delivery.Window;
 import quire.model.Headroom;
 import quire.model.WatchedFuture;
 import quire.spi.PieceView;
@@ -129,14 +130,19 @@ final class SqsQueue {
     }
 
     private void beginRound(PieceView piece) {
+        Window window = queue.window(piece);
+        boolean keepsSomeBack = window.from() > 0;
+        if (keepsSomeBack && queue.awaitsBucket()) {
+            return;
+        }
         LongList offsets = visibility.next(
                 Math.min(demand(), MESSAGES_PER_ROUND),
                 queue.room(),
-                queue.window(piece),
+                window,
                 piece.piece().gaps(),
                 nowMillis());
         if (offsets.isEmpty()) {
-            takeWaiting().forEach(receive -> answerEmpty(receive, piece));
+            takeWaiting().forEach(receive -> answerEmpty(receive, piece, keepsSomeBack));
         } else if (queue.led.log().headroom() == Headroom.EXHAUSTED) {
             refuseWaiting(SqsResult.NO_ROOM);
         } else {
@@ -145,11 +151,11 @@ final class SqsQueue {
         }
     }
 
-    /** One that won't wait must find every message whose send was confirmed. So it needs a sweep if any is due, and a leader that is sure to lead. */
-    private void answerEmpty(Receive receive, PieceView piece) {
+    /** One that won't wait must find every message whose send was confirmed. So it needs the bucket if any is there, a sweep if any is due, and a leader that is sure to lead. */
+    private void answerEmpty(Receive receive, PieceView piece, boolean keepsSomeBack) {
         if (receive.request.watches()) {
             receive.reply.accept(SqsAnswer.of(SqsResult.OK));
-        } else if (receive.sweep == Sweep.UNFINISHED) {
+        } else if (keepsSomeBack || receive.sweep == Sweep.UNFINISHED) {
             receive.reply.accept(SqsAnswer.of(SqsResult.UNAVAILABLE));
         } else if (queue.deliveries.needsSweeps() && receive.sweep == Sweep.NOT_AWAITED) {
             var _ = queue.delayReader().catchUp(piece, SWEEP_PATIENCE_MILLIS).thenAccept(hasCaughtUp -> {

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -201,6 +202,22 @@ class QueueTest extends QueueStory {
 
         cluster.bucket().heal();
         assertThat(takeWaiting(worker, ofSeconds(20))).containsExactly("0#2");
+    }
+
+    @Test
+    void aWorkerThatSeldomAsksGetsAnOldMessageFromTheBucket() {
+        startOn(SimulatedCluster.withNodes(3).bucket(new BucketSettings(1000, 1000, 4000, 1200, 1 << 20)));
+        take(worker, 3);
+        say(0, 1, Acknowledgement.Type.RELEASE);
+        say(1, 3, Acknowledgement.Type.ACCEPT);
+        cluster.runFor(ofSeconds(120));
+        jobs.fill(1);
+        List<String> taken = new ArrayList<>(take(worker, 1));
+
+        cluster.runFor(ofSeconds(5));
+        taken.addAll(take(worker, 1));
+
+        assertThat(taken).containsExactlyInAnyOrder("0#2", "3#1");
     }
 
     @Test
