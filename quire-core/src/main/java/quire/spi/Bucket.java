@@ -3,6 +3,7 @@ package quire.spi;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * The objects under one prefix of an object store. No call blocks. Futures complete on any thread, and fail with a {@link
@@ -30,6 +31,24 @@ public interface Bucket extends ByteRanges {
     @Override
     default CompletableFuture<ByteBuffer> get(String key, long position, int length) {
         return get(key, position, length, Buffers.HEAP);
+    }
+
+    /** @param check is lent the bytes, on any thread and perhaps again by another try, and gives whether the scan goes on. It mustn't block or throw. */
+    record Part(int length, Predicate<ByteBuffer> check) {}
+
+    /**
+     * Reads an object from its start with one request, as parts that follow each other. It also succeeds if a check has stopped it, or if the
+     * object has ended early, so only the checks know what was read. A real store's client holds one part at a time, in a buffer that it takes.
+     */
+    default CompletableFuture<Void> scan(String key, List<Part> parts, Buffers buffers) {
+        return get(key, 0, parts.stream().mapToInt(Part::length).sum()).thenAccept(bytes -> {
+            for (Part part : parts) {
+                if (bytes.remaining() < part.length || !part.check.test(bytes.slice(bytes.position(), part.length))) {
+                    return;
+                }
+                bytes.position(bytes.position() + part.length);
+            }
+        });
     }
 
     /**

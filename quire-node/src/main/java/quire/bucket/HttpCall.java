@@ -58,7 +58,7 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
     /** Several times a full page of the longest keys. */
     private static final int MAX_GATHERED_BYTES = 8 << 20;
 
-    /** @param body empty if it went into the call's buffer */
+    /** @param body empty if it went to the call's {@link Download} */
     record Answer(int status, HttpHeaders headers, byte[] body) {
         boolean isSuccess() {
             return HttpStatusClass.SUCCESS.contains(status);
@@ -67,7 +67,7 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
 
     private final HttpRequest head;
     private final ArrayDeque<ByteBuffer> unsent = new ArrayDeque<>();
-    private final @Nullable ByteBuffer into;
+    private final @Nullable Download into;
     private final Duration deadline;
     private final Duration longestSilence;
     private final ByteArrayOutputStream gathered = new ByteArrayOutputStream();
@@ -84,13 +84,13 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
     private boolean isOver;
 
     /**
-     * @param into takes as much of a successful answer's body as fits
+     * @param into takes a successful answer's body
      * @param longestSilence ends it before its deadline, if no byte has gone or come for so long
      */
     HttpCall(
             HttpRequest head,
             List<ByteBuffer> body,
-            @Nullable ByteBuffer into,
+            @Nullable Download into,
             Duration deadline,
             Duration longestSilence) {
         this.longestSilence = longestSilence;
@@ -204,13 +204,10 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    /** Returns whether the call's buffer had room for all of it. */
+    /** Returns whether all of it was wanted. */
     private boolean take(ByteBuf bytes, HttpResponse first) throws ProtocolException {
         if (into != null && first.status().codeClass() == HttpStatusClass.SUCCESS) {
-            int count = Math.min(bytes.readableBytes(), into.remaining());
-            bytes.readBytes(into.slice(into.position(), count));
-            into.position(into.position() + count);
-            return !bytes.isReadable();
+            return into.take(bytes);
         }
         if (gathered.size() + bytes.readableBytes() > MAX_GATHERED_BYTES) {
             throw new ProtocolException("the answer is longer than " + MAX_GATHERED_BYTES + " bytes");

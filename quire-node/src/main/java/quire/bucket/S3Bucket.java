@@ -70,7 +70,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         return call("read " + key, () -> {
             ByteBuffer into = buffers.take(length);
             try {
-                download(key, position, into);
+                download(key, position, Download.into(into));
                 return into.flip();
             } catch (RuntimeException e) {
                 buffers.giveBack(into);
@@ -79,9 +79,22 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         });
     }
 
-    private void download(String key, long position, ByteBuffer into) {
+    @Override
+    public CompletableFuture<Void> scan(String key, List<Part> parts, Buffers buffers) {
+        return call("read " + key, () -> {
+            ByteBuffer buffer = buffers.take(parts.stream().mapToInt(Part::length).max().orElse(0));
+            try {
+                download(key, 0, new Download(buffer, parts));
+                return null;
+            } finally {
+                buffers.giveBack(buffer);
+            }
+        });
+    }
+
+    private void download(String key, long position, Download into) {
         // An empty range can't be written, and a server answers an invalid one with the whole object.
-        String range = "bytes=" + position + "-" + (position + Math.max(into.remaining(), 1) - 1);
+        String range = "bytes=" + position + "-" + (position + Math.max(into.sizeBytes(), 1) - 1);
         var request =
                 endpoint.request(SdkHttpMethod.GET, address.prefix() + key).putHeader("Range", range);
         try {

@@ -65,8 +65,7 @@ final class S3Endpoint implements AutoCloseable {
         return call(request, body, null);
     }
 
-    /** Fills the buffer with as much of the answer's body as fits. */
-    HttpCall.Answer download(SdkHttpRequest.Builder request, ByteBuffer into) {
+    HttpCall.Answer download(SdkHttpRequest.Builder request, Download into) {
         return call(request, List.of(), into);
     }
 
@@ -79,9 +78,9 @@ final class S3Endpoint implements AutoCloseable {
         return answer;
     }
 
-    private HttpCall.Answer call(SdkHttpRequest.Builder request, List<ByteBuffer> body, @Nullable ByteBuffer into) {
+    private HttpCall.Answer call(SdkHttpRequest.Builder request, List<ByteBuffer> body, @Nullable Download into) {
         long sentBytes = lengthOf(body);
-        long bytes = sentBytes + (into == null ? 0 : into.remaining());
+        long bytes = sentBytes + (into == null ? 0 : into.sizeBytes());
         HttpRequest head = headOf(sign(request.build()), sentBytes);
         long sentMillis = clock.elapsedMillis();
         try {

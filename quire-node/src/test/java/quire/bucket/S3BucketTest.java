@@ -45,6 +45,7 @@ import quire.security.TlsLibrary;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
 import quire.spi.BucketException.Reason;
+import quire.spi.Buffers;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 
@@ -149,6 +150,33 @@ class S3BucketTest {
         assertThat(bucket.get("five", 3, 9).join()).isEqualTo(ByteBuffer.wrap(new byte[] {3, 4}));
         assertThat(bucket.get("five", 7, 2).join().remaining()).isZero();
         assertFails(bucket.get("six", 0, 1), Reason.NO_SUCH_OBJECT, "six");
+    }
+
+    @Test
+    void aScanShowsEachWholePartUntilACheckStopsItOrTheObjectEnds() {
+        Bucket bucket = open("scans");
+        byte[] object = new byte[3 << 20];
+        new SplittableRandom(1).nextBytes(object);
+        bucket.put("key", List.of(ByteBuffer.wrap(object))).join();
+
+        assertThat(soundParts(bucket, object, -1, 1, 1 << 20, 7, (2 << 20) - 8)).containsExactly(0, 1, 2, 3);
+        assertThat(soundParts(bucket, object, 1, 1, 5, 7, 2 << 20)).containsExactly(0, 1);
+        assertThat(soundParts(bucket, object, -1, 2 << 20, 2 << 20)).containsExactly(0);
+    }
+
+    private static List<Integer> soundParts(Bucket bucket, byte[] object, int lastWanted, int... lengths) {
+        List<Integer> sound = new CopyOnWriteArrayList<>();
+        List<Bucket.Part> parts = new ArrayList<>();
+        for (int length : lengths) {
+            int index = parts.size();
+            int from = IntStream.of(lengths).limit(index).sum();
+            parts.add(new Bucket.Part(length, bytes -> {
+                sound.add(from + length <= object.length && bytes.equals(ByteBuffer.wrap(object, from, length)) ? index : -1);
+                return index != lastWanted;
+            }));
+        }
+        bucket.scan("key", parts, Buffers.HEAP).join();
+        return sound;
     }
 
     @Test

@@ -74,6 +74,23 @@ class ReadBackTest {
     }
 
     @Test
+    void aProofTakesOneGetBesideTheLargeExtentsTablesAndFailsIfTheLastByteIsMissing() {
+        written.store(service).join();
+        var readBack = new ReadBack(service);
+        long tables = written.extents().stream()
+                .filter(extent -> !extent.isBlock() && extent.place().length() > readBack.getBytes())
+                .count();
+        long gets = bucket.gets();
+
+        assertThat(readBack.object(written.extents())).isCompleted();
+        assertThat(tables).isPositive();
+        assertThat(bucket.gets()).isEqualTo(gets + tables + 1);
+
+        bucket.objects().computeIfPresent(key, (_, bytes) -> Arrays.copyOf(bytes, bytes.length - 1));
+        assertThatThrownBy(() -> readBack.object(written.extents()).join()).hasCauseInstanceOf(MalformedException.class);
+    }
+
+    @Test
     void oneWrongByteAnywhereFailsTheUploadAndAnywhereInAnExtentFailsTheLaterCheck() {
         IntStream.iterate(0, position -> position < written.object().sizeBytes(), position -> position + 7)
                 .forEach(position -> {

@@ -30,6 +30,9 @@ final class RetryingBucket implements Bucket {
     static final int GET_DEADLINE_TICKS = Ticks.ofMillis(20_000);
     static final int SECOND_GET_TICKS = Ticks.ofMillis(2000);
 
+    /** A larger GET has that long for each so many bytes. */
+    private static final int BYTES_PER_SECOND_GET = 8 << 20;
+
     static final int DEADLINE_TICKS = Ticks.ofMillis(70_000);
 
     /** What a small PUT is charged. Fewer of them still carry all the bytes, since objects grow while they wait. */
@@ -91,6 +94,12 @@ final class RetryingBucket implements Bucket {
                         () -> holderOf(key).get(key, position, length, buffers),
                         buffers::giveBack)
                 .start();
+    }
+
+    @Override
+    public CompletableFuture<Void> scan(String key, List<Part> parts, Buffers buffers) {
+        long bytes = parts.stream().mapToLong(Part::length).sum();
+        return new Call<>(BucketTraffic.Request.GET, key, bytes, () -> holderOf(key).scan(key, parts, buffers)).start();
     }
 
     @Override
@@ -187,7 +196,7 @@ final class RetryingBucket implements Bucket {
                 if (isLate) {
                     return;
                 }
-                nextTryAge = begun++ == 0 && request == BucketTraffic.Request.GET ? SECOND_GET_TICKS : NEVER;
+                nextTryAge = begun++ == 0 && request == BucketTraffic.Request.GET ? SECOND_GET_TICKS * (int) Math.max(1, bytes / BYTES_PER_SECOND_GET) : NEVER;
             }
             var _ = attempt.get().whenComplete((value, failure) -> {
                 traffic.count(request, bytes, failure == null);

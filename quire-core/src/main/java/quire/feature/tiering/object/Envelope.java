@@ -143,14 +143,18 @@ public final class Envelope {
     public static CompletableFuture<Footer> readFooter(ByteRanges bucket, ObjectName name, long sizeBytes) {
         return WatchedFuture.completedFuture(Math.clamp(sizeBytes - FOOTER_BYTES, -1, Integer.MAX_VALUE))
                 .thenApply(position -> new Place(name, position, FOOTER_BYTES))
-                .thenCompose(footer -> footer.readFrame(bucket).thenApply(bytes -> {
-                    var in = new ByteReader(bytes);
-                    if (in.int8() != VERSION) {
-                        throw new NewerFormatException("object " + name);
-                    }
-                    Kind kind = in.constant(Kind.values());
-                    int length = in.int32();
-                    return new Footer(kind, new Place(name, footer.position() - length, length));
-                }));
+                .thenCompose(footer -> footer.download(bucket).thenApply(bytes -> footerWithin(footer, bytes)));
+    }
+
+    /** @param range has been downloaded, and ends where its object does */
+    static Footer footerWithin(Place range, ByteBuffer bytes) {
+        var footer = new Place(range.object(), range.end() - FOOTER_BYTES, FOOTER_BYTES);
+        var in = new ByteReader(footer.frameWithin(range, bytes));
+        if (in.int8() != VERSION) {
+            throw new NewerFormatException("object " + range.object());
+        }
+        Kind kind = in.constant(Kind.values());
+        int length = in.int32();
+        return new Footer(kind, new Place(range.object(), footer.position() - length, length));
     }
 }

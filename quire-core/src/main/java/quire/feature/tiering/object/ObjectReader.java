@@ -85,20 +85,20 @@ public final class ObjectReader {
                         : completedFuture(List.of()));
     }
 
-    /** Checks with one GET that an object ends in this directory and its footer, without which no lost map could be made anew. */
-    CompletableFuture<Void> checkDirectory(List<Extent> expected) {
-        Place last = expected.getLast().place();
-        int length = Extent.encode(expected).remaining() + Place.CHECKSUM_BYTES + Envelope.FOOTER_BYTES;
-        var tail = new Place(last.object(), last.end(), length);
-        return tail.download(bucket)
-                .thenCompose(bytes -> new ObjectReader((_, position, count) ->
-                                completedFuture(tail.slice(new Place(tail.object(), (int) position, count), bytes)))
-                        .directory(tail.object(), tail.end()))
-                .thenAccept(found -> {
-                    if (!found.equals(expected)) {
-                        throw tail.damaged("has another directory than the map");
-                    }
-                });
+    /** Where an object with these extents has its directory and its footer, without which no lost map could be made anew. */
+    static Place tailAfter(List<Extent> directory) {
+        Place last = directory.getLast().place();
+        int length = Extent.encode(directory).remaining() + Place.CHECKSUM_BYTES + Envelope.FOOTER_BYTES;
+        return new Place(last.object(), last.end(), length);
+    }
+
+    /** Checks that a range that has been downloaded ends in this directory and its footer. */
+    static void checkTail(List<Extent> expected, Place range, ByteBuffer bytes) {
+        Envelope.Footer footer = Envelope.footerWithin(range, bytes);
+        if (footer.kind() != Envelope.Kind.MESSAGES
+                || !Extent.decode(footer.root().frameWithin(range, bytes)).equals(expected)) {
+            throw range.damaged("has another directory than the map");
+        }
     }
 
     private static List<Extent> blocksIn(Extent extent, ByteBuffer table) {

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import quire.feature.tiering.bucket.AtOnce;
 import quire.feature.tiering.bucket.BucketService;
 import quire.spi.Bucket;
@@ -16,6 +18,7 @@ import quire.spi.Bucket;
 public record ReadBack(BucketService service, Bucket bucket) {
     private static final int MAX_BLOCKS_PER_GET = 8;
     private static final int LEAST_GETS_PER_OBJECT = 4;
+    private static final int TABLES_AT_ONCE = 4;
     private static final int COMPARISONS_AT_ONCE = 2;
     private static final Comparator<Extent> BY_POSITION =
             Comparator.comparingInt(extent -> extent.place().position());
@@ -63,20 +66,32 @@ public record ReadBack(BucketService service, Bucket bucket) {
     /** Checks every byte of some extents of one object, with one GET under way at a time. */
     public CompletableFuture<Void> extents(List<Extent> extents) {
         CompletableFuture<Void> done = completedFuture(null);
-        for (List<Extent> some : inGets(extents)) {
+        for (List<Extent> some : inRanges(extents, getBytes())) {
             Extent first = some.getFirst();
-            done = done.thenCompose(_ -> first.place().length() > getBytes() && !first.isBlock()
-                    ? service.checked(bucket, from -> new ObjectReader(from).blocks(first))
-                            .thenCompose(this::extents)
+            done = done.thenCompose(_ -> isTooLarge(first)
+                    ? blocksOf(first).thenCompose(this::extents)
                     : service.checked(bucket, from -> new ObjectReader(from).checkAdjacent(some)));
         }
         return done;
     }
 
-    /** The proof of an upload: all its extents as a reader will find them, and its own directory. */
+    /** The proof of an upload: all its extents as a reader will find them, and its own directory. It takes one GET, after one for the table of each large extent. */
     public CompletableFuture<Void> object(List<Extent> directory) {
-        return service.checked(bucket, from -> new ObjectReader(from).checkDirectory(directory))
-                .thenCompose(_ -> extents(directory));
+        Map<Boolean, List<Extent>> byLargeness = directory.stream().collect(Collectors.partitioningBy(this::isTooLarge));
+        List<Extent> whole = Collections.synchronizedList(new ArrayList<>(byLargeness.getOrDefault(false, List.of())));
+        return AtOnce.forEach(byLargeness.getOrDefault(true, List.of()), TABLES_AT_ONCE, service.worker(), extent -> blocksOf(extent).thenAccept(whole::addAll))
+                .thenCompose(_ -> {
+                    List<List<Extent>> parts = inRanges(whole, service.settings().blockBytes());
+                    return service.checked(() -> new ObjectScan(directory, parts).run(bucket, service.buffers()));
+                });
+    }
+
+    private boolean isTooLarge(Extent extent) {
+        return extent.place().length() > getBytes() && !extent.isBlock();
+    }
+
+    private CompletableFuture<List<Extent>> blocksOf(Extent extent) {
+        return service.checked(bucket, from -> new ObjectReader(from).blocks(extent));
     }
 
     public CompletableFuture<Void> lastBlockOf(Extent extent) {
@@ -105,11 +120,11 @@ public record ReadBack(BucketService service, Bucket bucket) {
                         : new ObjectReader(from).blocks(last).thenAccept(_ -> {}));
     }
 
-    private List<List<Extent>> inGets(List<Extent> extents) {
+    private static List<List<Extent>> inRanges(List<Extent> extents, int maxBytes) {
         List<List<Extent>> gets = new ArrayList<>();
         extents.stream().sorted(BY_POSITION).forEachOrdered(extent -> {
             if (gets.isEmpty()
-                    || extent.place().end() - gets.getLast().getFirst().place().position() > getBytes()) {
+                    || extent.place().end() - gets.getLast().getFirst().place().position() > maxBytes) {
                 gets.add(new ArrayList<>());
             }
             gets.getLast().add(extent);
