@@ -57,6 +57,11 @@ public interface Bucket extends ByteRanges {
      */
     CompletableFuture<Void> put(String key, List<ByteBuffer> parts);
 
+    /** The same, from a caller that knows the parts' CRC32C, so that they needn't be read for it. */
+    default CompletableFuture<Void> put(String key, List<ByteBuffer> parts, int checksum) {
+        return put(key, parts);
+    }
+
     /** The first keys after {@code after} that start so, in order, or none at the end. Recent changes may not show. */
     CompletableFuture<List<Listed>> list(String startingWith, String after);
 

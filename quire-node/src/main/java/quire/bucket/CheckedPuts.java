@@ -10,6 +10,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,11 +42,11 @@ final class CheckedPuts {
     }
 
     /** @param key with its prefix */
-    void put(String key, List<ByteBuffer> parts) {
+    void put(String key, List<ByteBuffer> parts, IntSupplier crc) {
         boolean isTrusted = serverChecksCrc.get();
         boolean isTrial = !isTrusted && isTrialDue(parts);
-        if (isTrusted || (isTrial && isRefusedWithWrongCrc(key, parts))) {
-            boolean isConfirmed = isConfirmedWithCrc(key, parts);
+        if (isTrusted || (isTrial && isRefusedWithWrongCrc(key, parts, crc.getAsInt()))) {
+            boolean isConfirmed = isConfirmedWithCrc(key, parts, base64(crc.getAsInt()));
             if (serverChecksCrc.getAndSet(isConfirmed) != isConfirmed) {
                 LOG.info("Objects go to the bucket with {}", isConfirmed ? "CRC32C" : "MD5");
             }
@@ -65,17 +66,16 @@ final class CheckedPuts {
                 >= (S3Endpoint.lengthOf(parts) <= MAX_TRIAL_BYTES ? PUTS_PER_TRIAL : 4 * PUTS_PER_TRIAL);
     }
 
-    private boolean isRefusedWithWrongCrc(String key, List<ByteBuffer> parts) {
+    private boolean isRefusedWithWrongCrc(String key, List<ByteBuffer> parts, int crc) {
         try {
-            var _ = send(key, parts, CRC_HEADER, base64(~crc(parts)));
+            var _ = send(key, parts, CRC_HEADER, base64(~crc));
             return false;
         } catch (S3Refusal refusal) {
             return refusal.status() == HTTP_BAD_REQUEST;
         }
     }
 
-    private boolean isConfirmedWithCrc(String key, List<ByteBuffer> parts) {
-        String crc = base64(crc(parts));
+    private boolean isConfirmedWithCrc(String key, List<ByteBuffer> parts, String crc) {
         try {
             return crc.equals(send(key, parts, CRC_HEADER, crc).headers().get(CRC_HEADER));
         } catch (S3Refusal refusal) {
@@ -96,7 +96,7 @@ final class CheckedPuts {
                 parts);
     }
 
-    private static int crc(List<ByteBuffer> parts) {
+    static int crc(List<ByteBuffer> parts) {
         var crc = new CRC32C();
         parts.forEach(part -> crc.update(part.duplicate()));
         return (int) crc.getValue();

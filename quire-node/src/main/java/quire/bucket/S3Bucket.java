@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import quire.model.WatchedFuture;
 import quire.security.TlsLibrary;
@@ -59,8 +60,17 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> put(String key, List<ByteBuffer> parts) {
+        return put(key, parts, () -> CheckedPuts.crc(parts));
+    }
+
+    @Override
+    public CompletableFuture<Void> put(String key, List<ByteBuffer> parts, int checksum) {
+        return put(key, parts, () -> checksum);
+    }
+
+    private CompletableFuture<Void> put(String key, List<ByteBuffer> parts, IntSupplier checksum) {
         return call("write " + key, () -> {
-            puts.put(address.prefix() + key, parts);
+            puts.put(address.prefix() + key, parts, checksum);
             return null;
         });
     }

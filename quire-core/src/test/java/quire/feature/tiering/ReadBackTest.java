@@ -3,13 +3,17 @@ package quire.feature.tiering;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import quire.feature.tiering.SimulatedBucket.Fault;
 import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.object.Envelope;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectWriter;
 import quire.feature.tiering.object.ReadBack;
@@ -56,6 +60,21 @@ class ReadBackTest {
 
         damage = bytes -> Arrays.copyOf(bytes, bytes.length - 1);
         assertThatThrownBy(() -> written.store(service).join()).hasCauseInstanceOf(MalformedException.class);
+    }
+
+    @Test
+    void anObjectKnowsTheChecksumOfAllItsBytes() {
+        var large = new Envelope(written.object().name());
+        for (int length : new int[] {0, 1, 255, 70_001, 3 << 20}) {
+            byte[] frame = new byte[length];
+            random.nextBytes(frame);
+            large.add(ByteBuffer.wrap(frame));
+        }
+        for (Envelope.Sealed object : List.of(written.object(), large.seal(Envelope.Kind.MAP_RUN, ByteBuffer.allocate(3)))) {
+            var whole = new CRC32C();
+            object.parts().forEach(part -> whole.update(part.duplicate()));
+            assertThat(object.checksum()).isEqualTo((int) whole.getValue());
+        }
     }
 
     @Test

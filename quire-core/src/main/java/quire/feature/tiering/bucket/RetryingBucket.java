@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import quire.model.Ticks;
@@ -73,12 +74,21 @@ final class RetryingBucket implements Bucket {
 
     @Override
     public CompletableFuture<Void> put(String key, List<ByteBuffer> parts) {
+        return put(key, parts, copies -> bucket.put(key, copies));
+    }
+
+    @Override
+    public CompletableFuture<Void> put(String key, List<ByteBuffer> parts, int checksum) {
+        return put(key, parts, copies -> bucket.put(key, copies, checksum));
+    }
+
+    private CompletableFuture<Void> put(String key, List<ByteBuffer> parts, Function<List<ByteBuffer>, CompletableFuture<Void>> send) {
         long bytes = parts.stream().mapToLong(ByteBuffer::remaining).sum();
         Call<Void> call = new Call<>(
                 BucketTraffic.Request.PUT,
                 key,
                 bytes,
-                () -> bucket.put(key, parts.stream().map(ByteBuffer::duplicate).toList()));
+                () -> send.apply(parts.stream().map(ByteBuffer::duplicate).toList()));
         budget.inTurn(Work.UPLOAD, Math.max(bytes, LEAST_PUT_BYTES), () -> {
             var _ = call.start();
         });

@@ -51,8 +51,12 @@ public final class Envelope {
         }
     }
 
-    /** An object that is ready for its upload. Its parts last until the envelope is {@linkplain #release released}. */
-    public record Sealed(Place root, List<ByteBuffer> parts) {
+    /**
+     * An object that is ready for its upload. Its parts last until the envelope is {@linkplain #release released}.
+     *
+     * @param checksum the CRC32C of all of it
+     */
+    public record Sealed(Place root, List<ByteBuffer> parts, int checksum) {
         public ObjectName name() {
             return root.object();
         }
@@ -63,7 +67,7 @@ public final class Envelope {
 
         public CompletableFuture<Void> upload(Bucket bucket) {
             return bucket.put(
-                    name().key(), parts.stream().map(ByteBuffer::duplicate).toList());
+                    name().key(), parts.stream().map(ByteBuffer::duplicate).toList(), checksum);
         }
     }
 
@@ -74,6 +78,12 @@ public final class Envelope {
     private int frameStart;
     private CRC32C frameChecksum;
 
+    /** The frame's checksum before it had any contents. */
+    private int frameSeed;
+
+    /** Of all before the frame. It is derived from the frames', since their bytes have left the processor's cache by the end. */
+    private int checksum;
+
     /** On the heap. */
     public Envelope(ObjectName name) {
         this(name, Buffers.HEAP);
@@ -83,6 +93,7 @@ public final class Envelope {
         this.name = name;
         this.buffers = buffers;
         this.frameChecksum = Place.startChecksum(name, 0);
+        this.frameSeed = (int) frameChecksum.getValue();
         add(US_ASCII.encode("Quire " + name + "\n"));
     }
 
@@ -108,8 +119,10 @@ public final class Envelope {
     Place endFrame() {
         write(ByteBuffer.allocate(Place.CHECKSUM_BYTES).putInt(0, (int) frameChecksum.getValue()));
         var frame = new Place(name, frameStart, sizeBytes - frameStart);
+        checksum = Checksums.join(checksum ^ frameSeed, (int) frameChecksum.getValue(), frame.length());
         frameStart = sizeBytes;
         frameChecksum = Place.startChecksum(name, frameStart);
+        frameSeed = (int) frameChecksum.getValue();
         return frame;
     }
 
@@ -133,7 +146,7 @@ public final class Envelope {
                 .putInt(root.length())
                 .flip());
         return new Sealed(
-                root, parts.stream().map(part -> part.duplicate().flip()).toList());
+                root, parts.stream().map(part -> part.duplicate().flip()).toList(), checksum);
     }
 
     /** What an object's footer says. */
