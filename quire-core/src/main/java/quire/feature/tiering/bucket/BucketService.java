@@ -59,8 +59,8 @@ public final class BucketService implements NodeService {
         this.connection = host == null
                 ? null
                 : new Connection(host, new RetryingBucket(host.bucket(), host.random(), traffic, restoration, budget));
-        // More than uploads, passes and downloads take together, so that they don't keep displacing each other's sizes.
-        this.buffers = new BufferPool(host == null ? 0 : 4 * host.settings().memoryBytes());
+        // What all uploads take together.
+        this.buffers = new BufferPool(host == null ? 0 : 2 * host.settings().memoryBytes());
         this.clusterId = clusterId;
         this.roll = roll;
         this.claim = new PrefixClaim(this, engine);

@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.spi.Buffers;
@@ -12,65 +13,67 @@ import quire.spi.Buffers;
  * Buffers off the heap for objects on their way to and from the bucket, in sizes that are powers of two. On the heap they would be
  * too large for a young collection, or be copied by each one.
  *
- * <p>It never makes anybody wait, so whoever takes buffers bounds how many. One that isn't given back is left to the collector.
+ * <p>It never makes anybody wait, so whoever takes buffers bounds how many. The JVM has one limit for all memory off the heap,
+ * which requests and replies need too. So when a slow bucket has everybody at their bounds, the last buffers come from the heap.
  */
 final class BufferPool implements Buffers {
     private static final int LEAST_SIZE_CLASS = 8;
 
-    private final long keptBytes;
+    private final long maxDirectBytes;
 
     /** By the logarithm of their size. The one that was used last is taken first, since it may still be in the processor's cache. */
     private final List<ArrayDeque<ByteBuffer>> idle =
             Stream.generate(ArrayDeque<ByteBuffer>::new).limit(Integer.SIZE).toList();
 
-    private long idleBytes;
-    private long takenBytes;
+    private final LongAdder takenBytes = new LongAdder();
 
-    /** @param keptBytes it grows beyond this only when it has no idle buffer of any size to let go of */
-    BufferPool(long keptBytes) {
-        this.keptBytes = keptBytes;
+    /** Taken or idle. */
+    private long directBytes;
+
+    /** @param maxDirectBytes beyond this it lends from the heap */
+    BufferPool(long maxDirectBytes) {
+        this.maxDirectBytes = maxDirectBytes;
     }
 
     @Override
     public ByteBuffer take(int bytes) {
         int sizeClass = sizeClassOf(bytes);
-        ByteBuffer reused = reuse(sizeClass);
-        return (reused == null ? ByteBuffer.allocateDirect(1 << sizeClass) : reused)
-                .clear()
-                .limit(bytes);
+        ByteBuffer buffer = reuse(sizeClass);
+        if (buffer == null) {
+            buffer = reserve(1 << sizeClass) ? ByteBuffer.allocateDirect(1 << sizeClass) : ByteBuffer.allocate(bytes);
+        }
+        takenBytes.add(buffer.capacity());
+        return buffer.clear().limit(bytes);
     }
 
     private static int sizeClassOf(int bytes) {
         return Math.max(LEAST_SIZE_CLASS, Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(1, bytes) - 1));
     }
 
-    /** If there is none, it makes room for a new one. */
     private synchronized @Nullable ByteBuffer reuse(int sizeClass) {
-        takenBytes += 1 << sizeClass;
-        if (!idle.get(sizeClass).isEmpty()) {
-            return removeIdle(idle.get(sizeClass));
-        }
-        for (ArrayDeque<ByteBuffer> others : idle.reversed()) {
-            while (!others.isEmpty() && takenBytes + idleBytes > keptBytes) {
-                var _ = removeIdle(others);
-            }
-        }
-        return null;
+        return idle.get(sizeClass).pollLast();
     }
 
-    private ByteBuffer removeIdle(ArrayDeque<ByteBuffer> ofOneSize) {
-        ByteBuffer buffer = ofOneSize.removeLast();
-        idleBytes -= buffer.capacity();
-        return buffer;
+    /** Lets go of idle buffers of other sizes, if that is needed. Returns whether there is room for a new one. */
+    private synchronized boolean reserve(int bytes) {
+        for (ArrayDeque<ByteBuffer> others : idle.reversed()) {
+            while (!others.isEmpty() && directBytes + bytes > maxDirectBytes) {
+                directBytes -= others.removeLast().capacity();
+            }
+        }
+        boolean fits = directBytes + bytes <= maxDirectBytes;
+        directBytes += fits ? bytes : 0;
+        return fits;
     }
 
     @Override
     public void giveBack(ByteBuffer taken) {
         assert spoil(taken);
-        synchronized (this) {
-            takenBytes -= taken.capacity();
-            idleBytes += taken.capacity();
-            idle.get(sizeClassOf(taken.capacity())).add(taken);
+        takenBytes.add(-taken.capacity());
+        if (taken.isDirect()) {
+            synchronized (this) {
+                idle.get(sizeClassOf(taken.capacity())).add(taken);
+            }
         }
     }
 
@@ -80,11 +83,11 @@ final class BufferPool implements Buffers {
         return true;
     }
 
-    synchronized long takenBytes() {
-        return takenBytes;
+    long takenBytes() {
+        return takenBytes.sum();
     }
 
-    synchronized long idleBytes() {
-        return idleBytes;
+    synchronized long directBytes() {
+        return directBytes;
     }
 }

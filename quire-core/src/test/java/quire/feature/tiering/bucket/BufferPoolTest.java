@@ -24,13 +24,27 @@ class BufferPoolTest {
     }
 
     @Test
+    void beyondItsLimitItLendsFromTheHeapAndKeepsNoneOfThat() {
+        ByteBuffer all = pool.take(16 << 10);
+        ByteBuffer more = pool.take(1024);
+        assertThat(more.isDirect()).isFalse();
+
+        pool.giveBack(more);
+        pool.giveBack(all);
+
+        assertThat(pool.takenBytes()).isZero();
+        assertThat(pool.take(1024).isDirect()).isTrue();
+    }
+
+    @Test
     void idleBuffersOfOneSizeMakeRoomForThoseOfAnother() {
         for (int size = 256; size <= 16 << 10; size *= 2) {
             int bytes = size;
             List<ByteBuffer> all = Stream.generate(() -> pool.take(bytes))
                     .limit((16 << 10) / size)
                     .toList();
-            assertThat(pool.takenBytes() + pool.idleBytes()).isEqualTo(16 << 10);
+            assertThat(pool.directBytes()).isEqualTo(16 << 10);
+            assertThat(all).allMatch(ByteBuffer::isDirect);
             all.forEach(pool::giveBack);
         }
         assertThat(pool.takenBytes()).isZero();
