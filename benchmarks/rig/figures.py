@@ -88,9 +88,12 @@ def bucket(before, after):
     def megabytes(name):
         return (after[name] - before[name]) / (after["time"] - before["time"]) / 1e6
 
-    failures = sum(count for name, count in (after - before).items() if name.startswith("quire_bucket_failures_total"))
+    def growth(family):
+        return sum(count for name, count in (after - before).items() if name.startswith(family))
+
+    failures, requests = growth("quire_bucket_failures_total"), growth("quire_bucket_requests_total")
     is_evicting = after["quire_bucket_evicted_bytes"] > before["quire_bucket_evicted_bytes"]
     return is_evicting and not after["quire_bucket_damaged_reads_total"], (
         f"uploaded {megabytes('quire_bucket_stored_bytes'):.0f} and evicted {megabytes('quire_bucket_evicted_bytes'):.0f} MB/s; "
-        f"{after['quire_bucket_waiting_bytes'] / 1e6:.0f} MB waited at the end; {failures:.0f} requests failed"
+        f"{after['quire_bucket_waiting_bytes'] / 1e6:.0f} MB waited at the end; {failures:.0f} of {requests:.0f} requests failed"
     )

@@ -13,6 +13,7 @@ import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -58,8 +59,11 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
     /** Several times a full page of the longest keys. */
     private static final int MAX_GATHERED_BYTES = 8 << 20;
 
-    /** @param body empty if it went to the call's {@link Download} */
-    record Answer(int status, HttpHeaders headers, byte[] body) {
+    /**
+     * @param dateMillis parsed on the loop, since Netty makes a parser for each thread that asks
+     * @param body empty if it went to the call's {@link Download}
+     */
+    record Answer(int status, HttpHeaders headers, @Nullable Long dateMillis, byte[] body) {
         boolean isSuccess() {
             return HttpStatusClass.SUCCESS.contains(status);
         }
@@ -217,7 +221,7 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void succeed(Channel channel, HttpResponse first, boolean keepsConnection) {
-        var answer = new Answer(first.status().code(), first.headers(), gathered.toByteArray());
+        var answer = new Answer(first.status().code(), first.headers(), first.headers().getTimeMillis(HttpHeaderNames.DATE), gathered.toByteArray());
         end(channel, keepsConnection, () -> result.complete(answer));
     }
 

@@ -88,7 +88,7 @@ final class S3Endpoint implements AutoCloseable {
             // here.
             HttpCall.Answer answer = connections.call(new HttpCall(
                     head, body, into, deadline.plusMillis(Bucket.transferMillis(bytes)), deadline.multipliedBy(2)));
-            if (answer.headers().getTimeMillis(HttpHeaderNames.DATE) instanceof Long dateMillis) {
+            if (answer.dateMillis() instanceof Long dateMillis) {
                 clock.onAnswer(sentMillis, dateMillis);
             }
             if (!answer.isSuccess()) {

@@ -31,8 +31,8 @@ final class Uploader {
     /** The same while they can't be read back. */
     private static final int MAX_UNPROVEN_OBJECTS = 128;
 
-    /** About a millisecond of work, and at most a few thousand reads for the disk to work on at once. */
-    private static final int BYTES_PER_STEP = 1 << 20;
+    /** About two milliseconds of work, of which searching the index is a twentieth, and some thousand reads for the disk to work on at once. */
+    private static final int BYTES_PER_STEP = 4 << 20;
 
     private static final int PIECES_PER_STEP = 128;
 
