@@ -5,9 +5,10 @@ package quire.spi;
  * @param uploadMillis how long a message may wait for its upload
  * @param objectBytes how much must be waiting in a journal for an upload to begin sooner
  * @param blockBytes the most that is checked and read as one, but for a larger batch
- * @param memoryBytes the most that a node's downloads and their caches take. Its uploads take up to twice that, off the heap.
+ * @param memoryBytes the most that a node's downloads and their caches take. Its uploads take up to twice that.
  * @param backupMillis how long a backup is kept once there is a later one; 0 if none are made
  * @param sampleBlocks how many each journal's leader reads back in a round of samples
+ * @param directBytes the most that objects take off the heap
  */
 public record BucketSettings(
         long localMillis,
@@ -16,12 +17,12 @@ public record BucketSettings(
         int blockBytes,
         long memoryBytes,
         long backupMillis,
-        int sampleBlocks) {
+        int sampleBlocks, long directBytes) {
     public static final int USUAL_SAMPLE_BLOCKS = 4;
 
     public BucketSettings(
             long localMillis, long uploadMillis, int objectBytes, int blockBytes, long memoryBytes, long backupMillis) {
-        this(localMillis, uploadMillis, objectBytes, blockBytes, memoryBytes, backupMillis, USUAL_SAMPLE_BLOCKS);
+        this(localMillis, uploadMillis, objectBytes, blockBytes, memoryBytes, backupMillis, USUAL_SAMPLE_BLOCKS, 2 * memoryBytes);
     }
 
     /** Without backups. */

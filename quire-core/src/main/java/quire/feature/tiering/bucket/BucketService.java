@@ -59,8 +59,7 @@ public final class BucketService implements NodeService {
         this.connection = host == null
                 ? null
                 : new Connection(host, new RetryingBucket(host.bucket(), host.random(), traffic, restoration, budget));
-        // What all uploads take together.
-        this.buffers = new BufferPool(host == null ? 0 : 2 * host.settings().memoryBytes());
+        this.buffers = new BufferPool(host == null ? 0 : host.settings().directBytes());
         this.clusterId = clusterId;
         this.roll = roll;
         this.claim = new PrefixClaim(this, engine);
