@@ -17,12 +17,21 @@ public record BucketSettings(
         int blockBytes,
         long memoryBytes,
         long backupMillis,
-        int sampleBlocks, long directBytes) {
+        int sampleBlocks,
+        long directBytes) {
     public static final int USUAL_SAMPLE_BLOCKS = 4;
 
     public BucketSettings(
             long localMillis, long uploadMillis, int objectBytes, int blockBytes, long memoryBytes, long backupMillis) {
-        this(localMillis, uploadMillis, objectBytes, blockBytes, memoryBytes, backupMillis, USUAL_SAMPLE_BLOCKS, 2 * memoryBytes);
+        this(
+                localMillis,
+                uploadMillis,
+                objectBytes,
+                blockBytes,
+                memoryBytes,
+                backupMillis,
+                USUAL_SAMPLE_BLOCKS,
+                2 * memoryBytes);
     }
 
     /** Without backups. */

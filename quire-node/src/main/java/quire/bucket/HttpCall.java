@@ -221,7 +221,11 @@ final class HttpCall extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void succeed(Channel channel, HttpResponse first, boolean keepsConnection) {
-        var answer = new Answer(first.status().code(), first.headers(), first.headers().getTimeMillis(HttpHeaderNames.DATE), gathered.toByteArray());
+        var answer = new Answer(
+                first.status().code(),
+                first.headers(),
+                first.headers().getTimeMillis(HttpHeaderNames.DATE),
+                gathered.toByteArray());
         end(channel, keepsConnection, () -> result.complete(answer));
     }
 

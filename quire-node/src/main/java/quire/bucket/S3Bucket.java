@@ -92,7 +92,8 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     @Override
     public CompletableFuture<Void> scan(String key, List<Part> parts, Buffers buffers) {
         return call("read " + key, () -> {
-            ByteBuffer buffer = buffers.take(parts.stream().mapToInt(Part::length).max().orElse(0));
+            ByteBuffer buffer =
+                    buffers.take(parts.stream().mapToInt(Part::length).max().orElse(0));
             try {
                 download(key, 0, new Download(buffer, parts));
                 return null;

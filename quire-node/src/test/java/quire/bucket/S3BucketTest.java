@@ -171,7 +171,10 @@ class S3BucketTest {
             int index = parts.size();
             int from = IntStream.of(lengths).limit(index).sum();
             parts.add(new Bucket.Part(length, bytes -> {
-                sound.add(from + length <= object.length && bytes.equals(ByteBuffer.wrap(object, from, length)) ? index : -1);
+                sound.add(
+                        from + length <= object.length && bytes.equals(ByteBuffer.wrap(object, from, length))
+                                ? index
+                                : -1);
                 return index != lastWanted;
             }));
         }

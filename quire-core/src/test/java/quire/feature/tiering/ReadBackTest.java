@@ -70,7 +70,8 @@ class ReadBackTest {
             random.nextBytes(frame);
             large.add(ByteBuffer.wrap(frame));
         }
-        for (Envelope.Sealed object : List.of(written.object(), large.seal(Envelope.Kind.MAP_RUN, ByteBuffer.allocate(3)))) {
+        for (Envelope.Sealed object :
+                List.of(written.object(), large.seal(Envelope.Kind.MAP_RUN, ByteBuffer.allocate(3)))) {
             var whole = new CRC32C();
             object.parts().forEach(part -> whole.update(part.duplicate()));
             assertThat(object.checksum()).isEqualTo((int) whole.getValue());
@@ -106,7 +107,8 @@ class ReadBackTest {
         assertThat(bucket.gets()).isEqualTo(gets + tables + 1);
 
         bucket.objects().computeIfPresent(key, (_, bytes) -> Arrays.copyOf(bytes, bytes.length - 1));
-        assertThatThrownBy(() -> readBack.object(written.extents()).join()).hasCauseInstanceOf(MalformedException.class);
+        assertThatThrownBy(() -> readBack.object(written.extents()).join())
+                .hasCauseInstanceOf(MalformedException.class);
     }
 
     @Test

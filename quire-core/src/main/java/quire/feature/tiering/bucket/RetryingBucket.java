@@ -82,7 +82,8 @@ final class RetryingBucket implements Bucket {
         return put(key, parts, copies -> bucket.put(key, copies, checksum));
     }
 
-    private CompletableFuture<Void> put(String key, List<ByteBuffer> parts, Function<List<ByteBuffer>, CompletableFuture<Void>> send) {
+    private CompletableFuture<Void> put(
+            String key, List<ByteBuffer> parts, Function<List<ByteBuffer>, CompletableFuture<Void>> send) {
         long bytes = parts.stream().mapToLong(ByteBuffer::remaining).sum();
         Call<Void> call = new Call<>(
                 BucketTraffic.Request.PUT,
@@ -109,7 +110,12 @@ final class RetryingBucket implements Bucket {
     @Override
     public CompletableFuture<Void> scan(String key, List<Part> parts, Buffers buffers) {
         long bytes = parts.stream().mapToLong(Part::length).sum();
-        return new Call<>(BucketTraffic.Request.GET, key, bytes, () -> holderOf(key).scan(key, parts, buffers)).start();
+        return new Call<>(
+                        BucketTraffic.Request.GET,
+                        key,
+                        bytes,
+                        () -> holderOf(key).scan(key, parts, buffers))
+                .start();
     }
 
     @Override
@@ -206,7 +212,9 @@ final class RetryingBucket implements Bucket {
                 if (isLate) {
                     return;
                 }
-                nextTryAge = begun++ == 0 && request == BucketTraffic.Request.GET ? SECOND_GET_TICKS * (int) Math.max(1, bytes / BYTES_PER_SECOND_GET) : NEVER;
+                nextTryAge = begun++ == 0 && request == BucketTraffic.Request.GET
+                        ? SECOND_GET_TICKS * (int) Math.max(1, bytes / BYTES_PER_SECOND_GET)
+                        : NEVER;
             }
             var _ = attempt.get().whenComplete((value, failure) -> {
                 traffic.count(request, bytes, failure == null);

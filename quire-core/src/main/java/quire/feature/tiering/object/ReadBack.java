@@ -77,11 +77,17 @@ public record ReadBack(BucketService service, Bucket bucket) {
 
     /** The proof of an upload: all its extents as a reader will find them, and its own directory. It takes one GET, after one for the table of each large extent. */
     public CompletableFuture<Void> object(List<Extent> directory) {
-        Map<Boolean, List<Extent>> byLargeness = directory.stream().collect(Collectors.partitioningBy(this::isTooLarge));
+        Map<Boolean, List<Extent>> byLargeness =
+                directory.stream().collect(Collectors.partitioningBy(this::isTooLarge));
         List<Extent> whole = Collections.synchronizedList(new ArrayList<>(byLargeness.getOrDefault(false, List.of())));
-        return AtOnce.forEach(byLargeness.getOrDefault(true, List.of()), TABLES_AT_ONCE, service.worker(), extent -> blocksOf(extent).thenAccept(whole::addAll))
+        return AtOnce.forEach(
+                        byLargeness.getOrDefault(true, List.of()),
+                        TABLES_AT_ONCE,
+                        service.worker(),
+                        extent -> blocksOf(extent).thenAccept(whole::addAll))
                 .thenCompose(_ -> {
-                    List<List<Extent>> parts = inRanges(whole, service.settings().blockBytes());
+                    List<List<Extent>> parts =
+                            inRanges(whole, service.settings().blockBytes());
                     return service.checked(() -> new ObjectScan(directory, parts).run(bucket, service.buffers()));
                 });
     }
