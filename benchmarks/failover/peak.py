@@ -8,6 +8,10 @@ The steps run in order on one cluster in three zones. NODE is a number, or c for
 Each prints a line for its duration, and a fault prints another for the time until all is well again. A second is bad if
 quiet tenants' p99 is over 50 ms to the acknowledgement or 100 ms to the consumer, or hot tenants' is over 1 s.
 Take the rate as 65% of what `benchmarks/service` sustains with the same nodes. Exits 0 if every message was verified.
+
+--thirty stands for the whole service on one machine, at a rate that 24 cores can carry:
+
+  {thirty}
 """
 
 import argparse
@@ -19,12 +23,14 @@ import signal
 import statistics
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections import namedtuple
 from contextlib import ExitStack
+from pathlib import Path
 
-from rig import nodes
+from rig import minio, nodes
 from rig.generator import Generator
 from rig.machines import Machines
 
@@ -35,6 +41,8 @@ from .deployment import hook_library
 ZONES = 3
 PARTITIONS_PER_TENANT = 5
 CALM_SECONDS = 5
+THIRTY = """--nodes 30 --tenants 30000 --hot-tenants 60 --shared-connections --bucket --front-door --heap 1g --rate 30000
+  --steps calm:5,kill:7:5,freeze:8:8,zone:2:10,slow-disk:9:10:100,roll"""
 PROGRESS = re.compile(
     r" *\d+ s +([\d,]+) acked +[\d,]+ read +([\d,]+) waiting +p99 ms: quiet ack ([\d.]+), read ([\d.]+);"
     r" hot read ([\d.]+) +slowest ack (\d+)"
@@ -43,7 +51,7 @@ Second = namedtuple("Second", "ended acknowledged waiting quiet_ms quiet_read_ms
 
 
 def parse_arguments():
-    parser = argparse.ArgumentParser("bin/failover peak", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser("bin/failover peak", description=__doc__.format(thirty=THIRTY), formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
     add("mode", help=argparse.SUPPRESS)
     add("--steps", required=True, help="with commas between them")
@@ -54,10 +62,17 @@ def parse_arguments():
     add("--warmup", type=int, default=40, metavar="SECONDS", help="default: %(default)s")
     add("--patience", type=int, default=75, metavar="SECONDS", help="for all to be well after a fault; default: %(default)s")
     add("--shared-connections", action="store_true", help="all tenants share a few")
+    add("--bucket", action="store_true", help="nodes upload to a MinIO, and evict")
+    add("--front-door", action="store_true", help="clients go through one, and have the default timeout of 30 s instead of 3 s")
+    add("--on-disk", type=Path, metavar="DIR", help="the last node keeps its data there, and really flushes it")
+    add("--load-cores", type=int, help="instead of --node-cores: keep so many for the load, and let the nodes share the rest")
+    add("--thirty", action="store_true", help="see above; other options override it")
     add("--heap", default="2g", help="of each node; default: %(default)s")
     nodes.add_node_options(parser, cores_each=2)
     nodes.add_options(parser)
     parser.set_defaults(nodes=6)
+    if "--thirty" in sys.argv:
+        sys.argv[2:2] = [*THIRTY.split(), "--load-cores", str(len(nodes.CORES) // 4)]
     options = nodes.parse(parser)
     options.steps = [step.split(":") for step in options.steps.split(",")]
     if unknown := [name for name, *_ in options.steps if name not in STEPS]:
@@ -69,7 +84,11 @@ class Peak:
     def __init__(self, options, stack):
         self.options = options
         self.seconds = []
-        self.cores_by_node, rest = nodes.cores_by_node(options)
+        if options.load_cores:
+            shared, rest = nodes.split_cores(len(nodes.CORES) - options.load_cores)
+            self.cores_by_node = [shared] * options.nodes
+        else:
+            self.cores_by_node, rest = nodes.cores_by_node(options)
         # So that what a step adds doesn't slow the generator that measures.
         self.load_cores, self.spare_cores = rest[: -(len(rest) * 2 // 5) or None], rest[-(len(rest) * 2 // 5) :]
         flags = f"-XX:ActiveProcessorCount={max(2, options.node_cores)} -Xms{options.heap} -Xmx{options.heap} -XX:+AlwaysPreTouch"
@@ -78,8 +97,20 @@ class Peak:
         if any(name == "slow-disk" for name, *_ in options.steps):
             cluster.environment["LD_PRELOAD"] = f"{hook_library()} {cluster.environment.get('LD_PRELOAD', '')}"
         cluster.prepare(options.tenants, options.hot_tenants)
+        if options.on_disk:
+            cluster.keep_on_disk(options.nodes, stack.enter_context(tempfile.TemporaryDirectory(dir=options.on_disk)))
+        self.bucket_port = cluster.port(options.nodes + 1)
+        self.door_port = self.bucket_port + 1
+        if options.bucket:
+            stack.enter_context(minio.bucket(cluster, self.bucket_port, self.spare_cores))
+        if options.front_door:
+            cluster.expect_door(self.door_port)
         cluster.start_all()
+        if options.front_door:
+            stack.enter_context(cluster.door(self.door_port))
         words = ["--duration", "600m", "--stop-file", cluster.folder / "stop", "--hot-retention", options.retention]
+        if options.front_door:
+            words += ["--request-timeout", "30s", "--stock-tenants", options.nodes]
         words += ["--rate", options.rate, "--warmup", f"{options.warmup}s", "--ramp", f"{options.warmup // 2}s"]
         self.load = stack.enter_context(self.generator("load", self.load_cores, options.tenants, words))
         self.reader = threading.Thread(target=self.follow, daemon=True)
@@ -160,7 +191,8 @@ def kill(peak, name, seconds, wipes=False):
     node = peak.node(name)
     peak.cluster.stop(node, signal.SIGKILL)
     if wipes:
-        shutil.rmtree(peak.cluster.folder / f"node-{node}")
+        shutil.rmtree(folder := (peak.cluster.folder / f"node-{node}").resolve())
+        folder.mkdir(mode=0o700)
     time.sleep(int(seconds))
     peak.cluster.start(node)
 
@@ -180,7 +212,10 @@ def zone(peak, name, seconds):
     """The zone of that node hears nobody else."""
     node = peak.node(name)
     hosts = "{ " + ", ".join(peak.cluster.host(each) for each in peak.cluster.nodes() if each % ZONES == node % ZONES) + " }"
-    network.cut([f"ip saddr {hosts} ip daddr != {hosts}", f"ip daddr {hosts} ip saddr != {hosts}"])
+    # The bucket and the door have the first node's address, but belong to no zone.
+    ports = f"{peak.bucket_port}-{peak.door_port + peak.options.nodes}"
+    others = f"tcp sport != {ports} tcp dport != {ports}"
+    network.cut([f"ip saddr {hosts} ip daddr != {hosts} {others}", f"ip daddr {hosts} ip saddr != {hosts} {others}"])
     time.sleep(int(seconds))
     network.heal()
 

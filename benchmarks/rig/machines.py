@@ -57,8 +57,14 @@ class Machines(PinnedCluster):
         own = [word for key, value in self.own_settings.items() for word in ("--set", f"{key}={value}")]
         return own + [word for setting in self.options.set for word in ("--set", setting)]
 
+    def keep_on_disk(self, node, folder):
+        (self.folder / f"node-{node}").symlink_to(folder)
+
     def start(self, node):
-        self.processes[node] = self.launch(node, [self.launcher], self.settings(), {"FLUSH_HOOK_FILE": str(self.flush_orders(node))})
+        environment = {"FLUSH_HOOK_FILE": str(self.flush_orders(node))}
+        if (self.folder / f"node-{node}").is_symlink():
+            environment["REALLY_FLUSH"] = "yes"
+        self.processes[node] = self.launch(node, [self.launcher], self.settings(), environment)
 
     def start_all(self):
         self.write_launcher()

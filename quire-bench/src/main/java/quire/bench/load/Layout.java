@@ -2,7 +2,9 @@ package quire.bench.load;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
@@ -207,7 +209,11 @@ public final class Layout {
         List<ClientPlan> clients = clients();
         // Each kind is balanced apart, since a quiet message costs many times what a hot one does.
         for (Kind kind : Kind.values()) {
-            var ofKind = clients.stream().filter(client -> client.kind == kind).toList();
+            var ofKind = new ArrayList<>(clients.stream().filter(client -> client.kind == kind).toList());
+            if (kind == Kind.QUIET) {
+                // Nodes get topics in turn too, so one thread could otherwise have all of a node's tenants.
+                Collections.shuffle(ofKind, new Random(workload.seed));
+            }
             if (kind == Kind.HOT && workload.stockHot) {
                 ofKind.forEach(client -> threads.add(List.of(client)));
             } else {

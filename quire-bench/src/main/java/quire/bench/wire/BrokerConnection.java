@@ -303,7 +303,7 @@ public final class BrokerConnection {
             if (identity == null) {
                 greet();
             } else {
-                new ScramLogin(identity, BrokerConnection.this).start(BrokerConnection.this::greet);
+                new ScramLogin(identity, BrokerConnection.this, loop).start(BrokerConnection.this::greet);
             }
         }
 

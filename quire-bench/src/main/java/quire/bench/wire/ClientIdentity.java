@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
  * Whom a connection logs in as, over TLS and with SCRAM-SHA-256.
  *
  * @param turns shared by all of a run's identities
+ * @param salted likewise
  */
-public record ClientIdentity(SslContext tls, String login, String password, LoginTurns turns, NameStyle names) {
+public record ClientIdentity(SslContext tls, String login, String password, LoginTurns turns, SaltedPasswords salted, NameStyle names) {
     public ClientIdentity as(String otherLogin, String otherPassword) {
-        return new ClientIdentity(tls, otherLogin, otherPassword, turns, NameStyle.unknown());
+        return new ClientIdentity(tls, otherLogin, otherPassword, turns, salted, NameStyle.unknown());
     }
 
     /** @param identity null for a cluster without security */

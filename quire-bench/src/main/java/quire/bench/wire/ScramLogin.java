@@ -2,6 +2,7 @@ package quire.bench.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.channel.EventLoop;
 import java.security.GeneralSecurityException;
 import java.util.Base64;
 import java.util.UUID;
@@ -15,16 +16,18 @@ import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 
-/** The client's side of a login. It derives its key afresh each time, as stock clients do. */
+/** The client's side of a login. */
 final class ScramLogin {
-    private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
+    static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
     private static final Pattern CHALLENGE = Pattern.compile("r=([^,]+),s=([^,]+),i=(\\d+).*");
 
     private final ClientIdentity identity;
     private final BrokerConnection connection;
+    private final EventLoop loop;
     private final String opening;
 
-    ScramLogin(ClientIdentity identity, BrokerConnection connection) {
+    ScramLogin(ClientIdentity identity, BrokerConnection connection, EventLoop loop) {
+        this.loop = loop;
         this.identity = identity;
         this.connection = connection;
         opening = "n=" + identity.login() + ",r=" + UUID.randomUUID();
@@ -35,7 +38,7 @@ final class ScramLogin {
         connection.sendOpening(
                 new SaslHandshakeRequestData().setMechanism(MECHANISM.mechanismName()),
                 new SaslHandshakeResponseData(),
-                _ -> say("n,," + opening, challenge -> say(answer(challenge), _ -> done.run())));
+                _ -> say("n,," + opening, challenge -> answer(challenge, proof -> say(proof, _ -> done.run()))));
     }
 
     private void say(String message, Consumer<String> next) {
@@ -50,16 +53,20 @@ final class ScramLogin {
                 });
     }
 
-    private String answer(String challenge) {
+    private void answer(String challenge, Consumer<String> next) {
         Matcher parts = CHALLENGE.matcher(challenge);
         if (!parts.matches()) {
             throw new BenchException("the broker's SCRAM challenge is malformed");
         }
+        var recipe = new SaltedPasswords.Recipe(identity.password(), parts.group(2), Integer.parseInt(parts.group(3)));
+        identity.salted().derive(recipe, loop, salted -> next.accept(prove(challenge, parts.group(1), salted)));
+    }
+
+    private String prove(String challenge, String nonce, byte[] saltedPassword) {
         try {
             var scram = new ScramFormatter(MECHANISM);
-            byte[] key = scram.clientKey(scram.saltedPassword(
-                    identity.password(), Base64.getDecoder().decode(parts.group(2)), Integer.parseInt(parts.group(3))));
-            String closing = "c=biws,r=" + parts.group(1);
+            byte[] key = scram.clientKey(saltedPassword);
+            String closing = "c=biws,r=" + nonce;
             byte[] signature = scram.hmac(
                     scram.storedKey(key),
                     String.join(",", opening, challenge, closing).getBytes(UTF_8));
