@@ -13,19 +13,13 @@ import quire.protocol.NodeReport;
 /**
  * How many journals a node can start to lead in one second without its clients feeling it.
  *
- * <p>None while it is catching up: copying takes all that its links and its cold code can spare, and leading as well
- * would slow every journal that it holds. Then a few, for as long as it commits about as quickly as its peers. Neither
- * wait is endless, since other nodes carry its share meanwhile, but the first is long while the copying goes on apace.
+ * <p>None while it copies what it has missed: that takes all that its links and its cold code can spare, and leading as well
+ * would slow every journal that it holds. A few once it is in sync and commits about as quickly as its peers. Otherwise they
+ * come one by one, since other nodes carry its share meanwhile.
  */
 final class HandoverThrottle {
-    static final int CATCH_UP_PATIENCE_SECONDS = 60;
-    static final int LATE_PATIENCE_SECONDS = 5;
+    private static final int PATIENCE_SECONDS = 5;
     private static final int PER_SECOND = 2;
-
-    /** Of the seconds in which a node copies this much, only one in so many tries the patience. That makes an hour. */
-    private static final long COPYING_BYTES_PER_SECOND = 4 << 20;
-
-    private static final int COPYING_SECONDS_PER_SECOND = 60;
 
     /** Some dozens of writes a second. Each of their tenants must find the new leader and log in. */
     private static final long BUSY_COST_PER_SECOND = 64 << 10;
@@ -35,10 +29,7 @@ final class HandoverThrottle {
     private final Int2LongOpenHashMap copiedBytesBefore = new Int2LongOpenHashMap();
     private final Int2LongOpenHashMap costByJournal = new Int2LongOpenHashMap();
 
-    /** In units of which a second of copying uses one. */
-    private final Int2IntOpenHashMap patienceUsed = new Int2IntOpenHashMap();
-
-    private final Int2IntOpenHashMap secondsLate = new Int2IntOpenHashMap();
+    private final Int2IntOpenHashMap secondsWaited = new Int2IntOpenHashMap();
 
     HandoverThrottle(IntPredicate keepsUp) {
         this.keepsUp = keepsUp;
@@ -56,8 +47,7 @@ final class HandoverThrottle {
 
     /** Called once a second, with the nodes that have journals to come. Returns how many each may take now. */
     Int2IntOpenHashMap admit(Set<Integer> nodes, Topology topology) {
-        patienceUsed.keySet().retainAll(nodes);
-        secondsLate.keySet().retainAll(nodes);
+        secondsWaited.keySet().retainAll(nodes);
         Int2IntOpenHashMap admitted = new Int2IntOpenHashMap();
         for (int node : nodes) {
             admitted.put(node, admit(node, topology));
@@ -67,20 +57,16 @@ final class HandoverThrottle {
     }
 
     private int admit(int node, Topology topology) {
-        if (topology.isCatchingUp(node) && hasPatienceWith(node)) {
+        boolean isBehind = topology.isCatchingUp(node);
+        if (isBehind && copiedBytes.get(node) > copiedBytesBefore.get(node)) {
+            secondsWaited.remove(node);
             return 0;
         }
-        if (keepsUp.test(node)) {
-            secondsLate.remove(node);
-            // A process's first clients run code that nothing has run before.
-            return topology.journals().stream().anyMatch(row -> row.leader() == node) ? PER_SECOND : 1;
+        if (isBehind || !keepsUp.test(node)) {
+            return (secondsWaited.addTo(node, 1) + 1) % PATIENCE_SECONDS == 0 ? 1 : 0;
         }
-        return (secondsLate.addTo(node, 1) + 1) % LATE_PATIENCE_SECONDS == 0 ? 1 : 0;
-    }
-
-    private boolean hasPatienceWith(int node) {
-        boolean isCopying = copiedBytes.get(node) - copiedBytesBefore.get(node) >= COPYING_BYTES_PER_SECOND;
-        return patienceUsed.addTo(node, isCopying ? 1 : COPYING_SECONDS_PER_SECOND)
-                < CATCH_UP_PATIENCE_SECONDS * COPYING_SECONDS_PER_SECOND;
+        secondsWaited.remove(node);
+        // A process's first clients run code that nothing has run before.
+        return topology.journals().stream().anyMatch(row -> row.leader() == node) ? PER_SECOND : 1;
     }
 }

@@ -2,7 +2,6 @@ package quire.controller.placement;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -51,21 +50,17 @@ class HandoverThrottleTest {
     void oneReplicaThatNeverCatchesUpDoesNotKeepItsNodeIdle() {
         pending.put(journal(1).withInSync(members(2, 3)));
 
-        int patience = HandoverThrottle.CATCH_UP_PATIENCE_SECONDS;
-        assertEquals(Collections.nCopies(patience, 0), admittedEachSecond(patience, true));
-        assertEquals(List.of(1), admittedEachSecond(1, true));
+        assertEquals(List.of(0, 0, 0, 0, 1, 0, 0, 0, 0, 1), admittedEachSecond(10, true));
     }
 
     @Test
-    void aNodeThatStillCopiesApaceLeadsNothingForAnHour() {
+    void aNodeThatStillCopiesLeadsNothingHoweverLongAndFitfullyThatGoes() {
         pending.put(journal(1).withInSync(members(2, 3)));
 
-        int waited = 0;
-        do {
-            throttle.report(RETURNED, ++waited * (50L << 20), List.of());
-        } while (admittedEachSecond(1, true).getFirst() == 0);
-
-        assertEquals(3601, waited);
+        for (long mib = 1; mib < 2000; mib++) {
+            throttle.report(RETURNED, mib << 20, List.of());
+            assertEquals(List.of(0, 0, 0), admittedEachSecond(3, true));
+        }
     }
 
     @Test
