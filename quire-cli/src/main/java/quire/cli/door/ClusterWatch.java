@@ -6,6 +6,7 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,11 +74,7 @@ final class ClusterWatch {
     private void watch(int watcher) {
         String known = "";
         for (long failures = 0; ; ) {
-            var candidates = new ArrayList<Address>();
-            latest.nodes().stream().filter(node -> !node.fenced()).forEach(node -> candidates.add(node.address()));
-            long place = (long) watcher * candidates.size() / WATCHERS + failures;
-            candidates.addAll(seeds);
-            Address asked = candidates.get((int) (place % candidates.size()));
+            Address asked = whomToAsk(latest.nodes(), seeds, watcher, failures);
             try {
                 DoorReport report = new ApiClient(latest.clusterId(), null, asked, TIMEOUT, access).door(known);
                 known = report.digest();
@@ -92,6 +89,18 @@ final class ClusterWatch {
             }
             resolve(latest);
         }
+    }
+
+    /** Watchers begin in different racks, or the loss of one could leave them all waiting for an answer. */
+    static Address whomToAsk(List<DoorReport.Node> nodes, List<Address> seeds, int watcher, long failures) {
+        var candidates = new ArrayList<Address>();
+        nodes.stream()
+                .filter(node -> !node.fenced())
+                .sorted(Comparator.comparing(DoorReport.Node::rack))
+                .forEach(node -> candidates.add(node.address()));
+        long place = (long) watcher * candidates.size() / WATCHERS + failures;
+        candidates.addAll(seeds);
+        return candidates.get((int) (place % candidates.size()));
     }
 
     private void resolve(DoorReport report) {
