@@ -53,7 +53,6 @@ Second = namedtuple("Second", "ended acknowledged waiting quiet_ms quiet_read_ms
 def parse_arguments():
     parser = argparse.ArgumentParser("bin/failover peak", description=__doc__.format(thirty=THIRTY), formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
-    add("mode", help=argparse.SUPPRESS)
     add("--steps", required=True, help="with commas between them")
     add("--rate", type=int, required=True, help="messages a second, of the whole cluster")
     add("--tenants", type=int, default=2000, help="default: %(default)s")
@@ -71,9 +70,10 @@ def parse_arguments():
     nodes.add_node_options(parser, cores_each=2)
     nodes.add_options(parser)
     parser.set_defaults(nodes=6)
-    if "--thirty" in sys.argv:
-        sys.argv[2:2] = [*THIRTY.split(), "--load-cores", str(len(nodes.CORES) // 4)]
-    options = nodes.parse(parser)
+    words = sys.argv[2:]
+    if "--thirty" in words:
+        words = [*THIRTY.split(), "--load-cores", str(len(nodes.CORES) // 4), *words]
+    options = nodes.parse(parser, words)
     options.steps = [step.split(":") for step in options.steps.split(",")]
     if unknown := [name for name, *_ in options.steps if name not in STEPS]:
         parser.error(f"there is no step called {unknown[0]}")

@@ -40,9 +40,9 @@ def add_options(parser):
     add("bench", nargs="*", help="after --, more options for `quire bench`, which replace the case's")
 
 
-def parse(parser):
+def parse(parser, words=None):
     """Also builds this checkout if it is needed, and has SIGTERM clean up."""
-    options = parser.parse_args()
+    options = parser.parse_args(words)
     if not (options.quire and options.generator):
         subprocess.run([ROOT / "bin/build", "--if-stale"], check=True)
     options.quire, options.generator = options.quire or BUILT, options.generator or BUILT
