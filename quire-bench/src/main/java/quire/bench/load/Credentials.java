@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 import quire.bench.wire.BenchException;
 import quire.bench.wire.ClientIdentity;
 import quire.bench.wire.LoginTurns;
-import quire.bench.wire.SaltedPasswords;
 import quire.bench.wire.NameStyle;
+import quire.bench.wire.SaltedPasswords;
 import quire.input.ClientConfigFile;
 import quire.input.InputException;
 import quire.input.TenantList;
@@ -61,7 +61,12 @@ public final class Credentials {
                 .trustManager(authorities)
                 .endpointIdentificationAlgorithm(trust.checksHostNames() ? "HTTPS" : null);
         shared = new ClientIdentity(
-                tls.build(), login.name(), login.password(), new LoginTurns(), new SaltedPasswords(), NameStyle.asCreated());
+                tls.build(),
+                login.name(),
+                login.password(),
+                new LoginTurns(),
+                new SaltedPasswords(),
+                NameStyle.asCreated());
     }
 
     /** For set-up and side loads, and for clients that serve several tenants. */

@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Random;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -209,7 +209,8 @@ public final class Layout {
         List<ClientPlan> clients = clients();
         // Each kind is balanced apart, since a quiet message costs many times what a hot one does.
         for (Kind kind : Kind.values()) {
-            var ofKind = new ArrayList<>(clients.stream().filter(client -> client.kind == kind).toList());
+            var ofKind = new ArrayList<>(
+                    clients.stream().filter(client -> client.kind == kind).toList());
             if (kind == Kind.QUIET) {
                 // Nodes get topics in turn too, so one thread could otherwise have all of a node's tenants.
                 Collections.shuffle(ofKind, new Random(workload.seed));

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param turns shared by all of a run's identities
  * @param salted likewise
  */
-public record ClientIdentity(SslContext tls, String login, String password, LoginTurns turns, SaltedPasswords salted, NameStyle names) {
+public record ClientIdentity(
+        SslContext tls, String login, String password, LoginTurns turns, SaltedPasswords salted, NameStyle names) {
     public ClientIdentity as(String otherLogin, String otherPassword) {
         return new ClientIdentity(tls, otherLogin, otherPassword, turns, salted, NameStyle.unknown());
     }

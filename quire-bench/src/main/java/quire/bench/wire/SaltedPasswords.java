@@ -19,7 +19,8 @@ public final class SaltedPasswords {
     record Recipe(String password, String salt, int iterations) {
         byte[] compute() {
             try {
-                return new ScramFormatter(ScramLogin.MECHANISM).saltedPassword(password, Base64.getDecoder().decode(salt), iterations);
+                return new ScramFormatter(ScramLogin.MECHANISM)
+                        .saltedPassword(password, Base64.getDecoder().decode(salt), iterations);
             } catch (GeneralSecurityException e) {
                 throw new IllegalStateException("every JDK has HMAC-SHA-256", e);
             }
