@@ -84,8 +84,9 @@ class StaleNodeTest {
     @Test
     @SuppressWarnings("NullAway") // The command reads nothing else of the report.
     void aNodeIsNotDrainedWhileItMayHoldTheOnlyCopyOfSomeUsage() {
+        var engine = new BrokerStatus(null, null, null, null, null, null, null, List.of(), null, false, null, null);
         var holding = new NodeStatusReport(
-                7, 0, List.of(), List.of(), null, null, null, 0, true, 0, Set.of(), false, null, List.of(), List.of());
+                7, 0, List.of(), List.of(), engine, null, null, 0, true, 0, Set.of(), false, null, List.of(), null);
         afterOrder = report(true, drained(NodeState.READY, holding));
         assertThat(quire("decommission 7 --timeout 0")).isEqualTo(CommandFailure.FAILED);
 
@@ -104,7 +105,7 @@ class StaleNodeTest {
 
     @SuppressWarnings("NullAway") // The command reads nothing else of the report.
     private int decommission(ServingState standing, boolean hasLogs, int givenUpFiles) {
-        var engine = new BrokerStatus(standing, null, null, null, null, null, null, null, null, hasLogs, null);
+        var engine = new BrokerStatus(standing, null, null, null, null, null, null, List.of(), null, hasLogs, null, null);
         var own = new NodeStatusReport(
                 7,
                 0,
@@ -120,7 +121,7 @@ class StaleNodeTest {
                 false,
                 null,
                 List.of(),
-                List.of());
+                null);
         afterOrder = report(true, drained(NodeState.READY, own));
         return quire("decommission 7 --timeout 0");
     }

@@ -15,6 +15,7 @@ import quire.storage.Store;
  * @param events the latest moves, and changes of leader and liveness, in the whole cluster, and this node's own, oldest first
  * @param hasLogs whether its disk has any journal's entries, though the controller may no longer count them as a replica
  * @param ledWrites null from release 0.3.0
+ * @param traffic likewise
  */
 public record BrokerStatus(
         ServingState standing,
@@ -27,7 +28,8 @@ public record BrokerStatus(
         List<TenantLoad> busiestTenants,
         List<Event> events,
         boolean hasLogs,
-        @Nullable LedWrites ledWrites) {
+        @Nullable LedWrites ledWrites,
+        @Nullable Traffic traffic) {
     public enum Role {
         LEADER,
         /** Elected, but the start of its epoch isn't committed yet. */
@@ -149,6 +151,25 @@ public record BrokerStatus(
     public record StuckMove(String partition, int fromJournal, int toJournal) {}
 
     public record TenantLoad(String tenant, long bytesPerSecond) {}
+
+    /** @param costPerSecond of its writes, as balancing measures them: their bytes, and 1 KiB for each batch */
+    public record PartitionLoad(String topic, int partition, long costPerSecond) {}
+
+    /** From a batch's arrival to its commit, in the quiet journals and in the hot ones. */
+    public record Latencies(Histogram quiet, Histogram hot) {
+        public Latencies plus(Latencies other) {
+            return new Latencies(quiet.plus(other.quiet), hot.plus(other.hot));
+        }
+    }
+
+    /**
+     * The writes to the journals that this node leads.
+     *
+     * @param latency since the node started
+     * @param recentLatency in the last 10 to 20 seconds
+     * @param busiestPartitions a bounded list, the busiest first
+     */
+    public record Traffic(Latencies latency, Latencies recentLatency, List<PartitionLoad> busiestPartitions) {}
 
     /**
      * @param agoMillis how long before this status it happened

@@ -1,5 +1,7 @@
 package quire.broker;
 
+import it.unimi.dsi.fastutil.objects.Object2LongMaps;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
@@ -7,19 +9,24 @@ import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import quire.broker.BrokerStatus.TenantLoad;
 
-/** Counts every byte by tenant, and keeps the rates of the last period's busiest. One thread counts, and any may look. */
+/**
+ * Counts bytes, or any other amount, by tenant, and keeps the last period's rates. It knows only the tenants that were active then. One
+ * thread counts, and any may look.
+ */
 public final class BusiestTenants {
-    private static final int KEPT = 10;
+    public static final int KEPT = 10;
     private static final long SHORTEST_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final Comparator<TenantLoad> BY_RATE =
             Comparator.comparingLong(TenantLoad::bytesPerSecond).thenComparing(TenantLoad::tenant);
+
+    private record Period(Object2LongMap<String> bytesByTenant, long nanos, List<TenantLoad> busiest) {}
 
     /** Made anew for each period, so that its size follows the tenants that are active now. */
     private Object2LongOpenHashMap<String> bytesByTenant = new Object2LongOpenHashMap<>();
 
     private boolean hasBegun;
     private long periodStartNanos;
-    private volatile List<TenantLoad> busiest = List.of();
+    private volatile Period last = new Period(Object2LongMaps.emptyMap(), 1, List.of());
 
     public void add(String tenant, long bytes) {
         if (bytes > 0) {
@@ -33,7 +40,9 @@ public final class BusiestTenants {
         if (hasBegun && nanos < SHORTEST_PERIOD_NANOS) {
             return;
         }
-        busiest = hasBegun ? largestOver(nanos) : List.of();
+        if (hasBegun) {
+            last = new Period(bytesByTenant, nanos, largestOver(nanos));
+        }
         bytesByTenant = new Object2LongOpenHashMap<>();
         periodStartNanos = nowNanos;
         hasBegun = true;
@@ -42,7 +51,7 @@ public final class BusiestTenants {
     private List<TenantLoad> largestOver(long nanos) {
         var largest = new PriorityQueue<>(BY_RATE);
         for (var each : bytesByTenant.object2LongEntrySet()) {
-            largest.add(new TenantLoad(each.getKey(), (long) Math.ceil(each.getLongValue() * 1e9 / nanos)));
+            largest.add(new TenantLoad(each.getKey(), perSecond(each.getLongValue(), nanos)));
             if (largest.size() > KEPT) {
                 largest.remove();
             }
@@ -52,6 +61,16 @@ public final class BusiestTenants {
 
     /** The busiest first. */
     public List<TenantLoad> rates() {
-        return busiest;
+        return last.busiest;
+    }
+
+    /** Of any tenant, however small. */
+    public long rateOf(String tenant) {
+        Period period = last;
+        return perSecond(period.bytesByTenant.getLong(tenant), period.nanos);
+    }
+
+    private static long perSecond(long bytes, long nanos) {
+        return (long) Math.ceil(bytes * 1e9 / nanos);
     }
 }

@@ -1,5 +1,6 @@
 package quire.model;
 
+import java.util.OptionalDouble;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,6 +17,40 @@ import java.util.stream.LongStream;
 public record Histogram(List<Long> boundsMicros, List<Long> counts, long sumMicros) {
     public long count() {
         return counts.stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** The other must have the same bounds. */
+    public Histogram plus(Histogram other) {
+        return combinedWith(other, 1);
+    }
+
+    /** What has been recorded since an earlier snapshot. */
+    public Histogram since(Histogram earlier) {
+        return combinedWith(earlier, -1);
+    }
+
+    private Histogram combinedWith(Histogram other, int sign) {
+        return new Histogram(
+                boundsMicros,
+                IntStream.range(0, counts.size())
+                        .mapToObj(bucket -> counts.get(bucket) + sign * other.counts.get(bucket))
+                        .toList(),
+                sumMicros + sign * other.sumMicros);
+    }
+
+    /** As if the times were spread evenly within each bucket. Empty if there are none. */
+    public OptionalDouble percentileMicros(double fraction) {
+        double rank = fraction * count();
+        for (int bucket = 0; bucket < counts.size(); bucket++) {
+            long inBucket = counts.get(bucket);
+            if (inBucket > 0 && rank <= inBucket) {
+                long from = bucket == 0 ? 0 : boundsMicros.get(bucket - 1);
+                long to = bucket < boundsMicros.size() ? boundsMicros.get(bucket) : from;
+                return OptionalDouble.of(from + (to - from) * rank / inBucket);
+            }
+            rank -= inBucket;
+        }
+        return OptionalDouble.empty();
     }
 
     /** One thread records, with neither a lock nor an allocation. Any may read. */

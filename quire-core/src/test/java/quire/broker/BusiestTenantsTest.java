@@ -36,6 +36,8 @@ class BusiestTenantsTest {
                 .hasSize(10)
                 .startsWith(new TenantLoad("t1000", 1000))
                 .endsWith(new TenantLoad("t991", 991));
+        assertThat(tenants.rateOf("t7")).isEqualTo(7);
+        assertThat(tenants.rateOf("idle")).isZero();
     }
 
     private void advanceTo(int second) {

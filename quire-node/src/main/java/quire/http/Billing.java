@@ -1,8 +1,6 @@
 package quire.http;
 
-import java.util.List;
 import java.util.function.Predicate;
-import quire.broker.BrokerStatus.TenantLoad;
 import quire.feature.usage.UsageStatement;
 
 /** A node's part in tenants' bills. */
@@ -12,9 +10,6 @@ public interface Billing {
 
     /** Returns whether a journal has all that the node has served. It may wait seconds, so not for the port's thread. */
     boolean save();
-
-    /** Of those that have read from this node in the last few seconds. */
-    List<TenantLoad> busiestReaders();
 
     /** Of the journals that the node leads. It may wait too. */
     UsageStatement statement(Predicate<String> isTenantWanted);

@@ -14,9 +14,6 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.broker.BrokerStatus.TenantLoad;
-import quire.broker.BusiestTenants;
-import quire.feature.usage.Charge;
 import quire.feature.usage.UsageArchive;
 import quire.feature.usage.UsageHost;
 import quire.feature.usage.UsageService;
@@ -39,13 +36,12 @@ final class NodeBilling implements Billing, UsageHost {
     private static final Duration PATIENCE = Duration.ofSeconds(4);
 
     private final EngineHost host;
-    private final BusiestTenants readers = new BusiestTenants();
     private volatile boolean hasOldFiles = true;
 
     NodeBilling(NodeConfig config, EngineHost host, Accounts accounts) {
         this.host = host;
         var _ = ask(usage -> {
-            usage.meterWith(() -> noteReaders(accounts.takeCounts()));
+            usage.meterWith(accounts::takeCounts);
             usage.keepHoursWith(this);
             return WatchedFuture.completedFuture(null);
         });
@@ -57,18 +53,6 @@ final class NodeBilling implements Billing, UsageHost {
                             + " to try again, or delete the file first, since other nodes have copies: {}",
                     e.toString());
         }
-    }
-
-    private List<Charge> noteReaders(List<Charge> counts) {
-        counts.forEach(
-                count -> readers.add(count.payer().tenant(), count.traffic().bytesOut()));
-        readers.advanceTo(System.nanoTime());
-        return counts;
-    }
-
-    @Override
-    public List<TenantLoad> busiestReaders() {
-        return readers.rates();
     }
 
     private void carryOver(OldUsageFiles old) {

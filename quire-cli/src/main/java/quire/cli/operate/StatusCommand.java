@@ -16,7 +16,7 @@ import quire.model.metadata.NodeInfo;
 
 @Command(
         name = "status",
-        description = "Show the nodes, and for whom and why anything waits. Needs no controller.",
+        description = "Show the nodes, for whom and why anything waits, and who is busiest. Needs no controller.",
         footer = """
 
                 Examples:
@@ -34,7 +34,7 @@ public final class StatusCommand implements Runnable {
         ClusterReport asked = api.cluster();
         Optional<ClusterReport> better = api.betterThan(asked);
         ClusterReport cluster = better.orElse(asked);
-        output.print(cluster, () -> HealthCommand.verdict(cluster) + "\n\n" + nodes(cluster));
+        output.print(cluster, () -> HealthCommand.verdict(cluster) + "\n\n" + nodes(cluster) + TrafficText.of(cluster.traffic()));
         // With no controller there is no better word to be had, and the first line says that the cluster is
         // unavailable.
         if (better.isEmpty()

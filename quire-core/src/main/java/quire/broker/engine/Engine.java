@@ -148,6 +148,11 @@ public final class Engine implements Broker {
         return node.feed.recollect(List.of());
     }
 
+    /** The bytes a second that it has lately acknowledged for the tenant. */
+    public long writeRateOf(String tenant) {
+        return node.telemetry.writers().rateOf(tenant);
+    }
+
     public BrokerStatus status() {
         return node.status.report(
                 node.cluster.topology(),

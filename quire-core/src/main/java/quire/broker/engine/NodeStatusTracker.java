@@ -1,5 +1,6 @@
 package quire.broker.engine;
 
+import quire.broker.status.BusiestPartitions;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -139,10 +140,19 @@ final class NodeStatusTracker implements NodeService {
                 replicas,
                 telemetry.counters(),
                 moves.report(),
-                telemetry.busiestTenants(),
+                telemetry.writers().rates(),
                 telemetry.timeline().events(nanos.getAsLong()),
                 quarantined.hasAnyLog(),
-                LedWrites.of(loadsOf(journals), catalog));
+                LedWrites.of(loadsOf(journals), catalog),
+                telemetry.traffic(busiestPartitionsOf(journals).namedBy(catalog)));
+    }
+
+    private static BusiestPartitions busiestPartitionsOf(Collection<HostedJournal> journals) {
+        var busiest = new BusiestPartitions();
+        journals.stream()
+                .flatMap(journal -> Stream.ofNullable(journal.roles().leading()))
+                .forEach(leading -> leading.forEachBusyPiece(busiest::offer));
+        return busiest;
     }
 
     private static List<NodeReport.Load> loadsOf(Collection<HostedJournal> journals) {

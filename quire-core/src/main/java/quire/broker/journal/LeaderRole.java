@@ -1,5 +1,6 @@
 package quire.broker.journal;
 
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
@@ -140,6 +141,11 @@ public final class LeaderRole {
         return meter.load() instanceof NodeReport.Load load
                 ? load.withBytesPerSecond(committed.bytesPerSecond())
                 : null;
+    }
+
+    /** See {@link JournalLoadMeter#forEachWatched}. */
+    public void forEachBusyPiece(LongLongBiConsumer action) {
+        meter.forEachWatched(action);
     }
 
     public void end() {

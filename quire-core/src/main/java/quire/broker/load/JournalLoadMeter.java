@@ -1,5 +1,6 @@
 package quire.broker.load;
 
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -76,6 +77,11 @@ public final class JournalLoadMeter {
     /** Null while a new leader knows less than the controller heard from the last one. */
     public @Nullable Load load() {
         return load;
+    }
+
+    /** Gives the cost a second of each piece that has lately been more than quiet. The others aren't measured one by one. */
+    public void forEachWatched(LongLongBiConsumer action) {
+        watched.forEach((pieceId, rate) -> action.accept(pieceId, rate.current()));
     }
 
     public void tick() {

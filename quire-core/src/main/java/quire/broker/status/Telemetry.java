@@ -1,10 +1,11 @@
 package quire.broker.status;
 
+import quire.broker.BrokerStatus.PartitionLoad;
+import quire.broker.BrokerStatus.Traffic;
+import quire.model.metadata.JournalKind;
 import java.util.List;
 import quire.broker.BrokerStatus.Counters;
-import quire.broker.BrokerStatus.TenantLoad;
 import quire.broker.BusiestTenants;
-import quire.model.Histogram;
 import quire.model.entry.BatchBytes;
 import quire.protocol.NodeReport.Commits;
 import quire.spi.EngineConfig;
@@ -21,7 +22,7 @@ public final class Telemetry {
     private long messages;
     private long bytes;
     private long takeovers;
-    private final Histogram.Recorder ackLatency = new Histogram.Recorder();
+    private final AckLatency ackLatency = new AckLatency();
     private final FailoverTimer failovers;
     private final Timeline timeline = new Timeline();
     private final BusiestTenants writers = new BusiestTenants();
@@ -39,12 +40,12 @@ public final class Telemetry {
         return timeline;
     }
 
-    public void acknowledged(String tenant, BatchBytes batch, long tookNanos) {
+    public void acknowledged(String tenant, BatchBytes batch, JournalKind kind, long tookNanos) {
         writers.add(tenant, batch.length());
         batches++;
         messages += batch.recordCount();
         bytes += batch.length();
-        ackLatency.record(tookNanos);
+        ackLatency.record(kind, tookNanos);
     }
 
     /** Those since the last call. */
@@ -62,6 +63,7 @@ public final class Telemetry {
     public void tick(long nowNanos) {
         failovers.tell(text -> timeline.noteOwn(text, nowNanos));
         writers.advanceTo(nowNanos);
+        ackLatency.tick();
     }
 
     public Counters counters() {
@@ -76,11 +78,15 @@ public final class Telemetry {
                 copiedBytes,
                 metadataCommits,
                 metadataBytes,
-                ackLatency.snapshot(),
+                ackLatency.all(),
                 failovers.durations());
     }
 
-    public List<TenantLoad> busiestTenants() {
-        return writers.rates();
+    public BusiestTenants writers() {
+        return writers;
+    }
+
+    public Traffic traffic(List<PartitionLoad> busiestPartitions) {
+        return new Traffic(ackLatency.sinceStart(), ackLatency.recent(), busiestPartitions);
     }
 }

@@ -1,5 +1,6 @@
 package quire.broker.write;
 
+import quire.model.metadata.JournalKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +17,11 @@ import quire.storage.Replica;
 /** One leader's writes that are appended but not committed, and the part of the node's window that they hold. */
 final class InFlightWrites {
     /** Answered once the log is committed up to {@code end}. */
-    record Appended(ProducedBatch write, long end, long baseOffset, boolean isRepeat, long admittedNanos) {}
+    record Appended(
+            ProducedBatch write, JournalKind kind, long end, long baseOffset, boolean isRepeat, long admittedNanos) {}
 
     private final Replica replica;
+    private final JournalKind kind;
     private final LedJournal led;
     private final InFlightWindow window;
     private final LongConsumer commitDelays;
@@ -33,6 +36,7 @@ final class InFlightWrites {
 
     InFlightWrites(
             Replica replica,
+            JournalKind kind,
             LedJournal led,
             InFlightWindow window,
             LongConsumer commitDelays,
@@ -40,6 +44,7 @@ final class InFlightWrites {
             LongSupplier nanos,
             Telemetry telemetry) {
         this.replica = replica;
+        this.kind = kind;
         this.led = led;
         this.window = window;
         this.commitDelays = commitDelays;
@@ -76,7 +81,7 @@ final class InFlightWrites {
     private void await(ProducedBatch write, long baseOffset, boolean isRepeat) {
         window.take(write.topic().tenant(), write.cost());
         appendedCost += write.cost();
-        appended.add(new Appended(write, replica.end(), baseOffset, isRepeat, nanos.getAsLong()));
+        appended.add(new Appended(write, kind, replica.end(), baseOffset, isRepeat, nanos.getAsLong()));
     }
 
     List<Appended> takeAll() {
@@ -96,7 +101,7 @@ final class InFlightWrites {
             Appended done = release();
             commitDelays.accept(nowNanos - done.admittedNanos());
             long tookNanos = nowNanos - done.write().arrivedNanos();
-            telemetry.acknowledged(done.write().topic().tenant(), done.write().batch(), tookNanos);
+            telemetry.acknowledged(done.write().topic().tenant(), done.write().batch(), kind, tookNanos);
             if (done.isRepeat()) {
                 DuplicateBatches.acknowledge(led, done.write(), done.baseOffset());
             } else {

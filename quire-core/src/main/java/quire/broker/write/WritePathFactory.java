@@ -73,6 +73,7 @@ public final class WritePathFactory {
         boolean isHot = journal.row().kind() == JournalKind.HOT;
         return new InFlightWrites(
                 journal.replica(),
+                journal.row().kind(),
                 view,
                 isHot ? hotWindow : quietWindow,
                 isHot ? _ -> {} : this::onQuietCommit,

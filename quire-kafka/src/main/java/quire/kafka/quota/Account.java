@@ -41,6 +41,7 @@ final class Account {
     private final FrontEndClock clock;
     private final long[] limits = new long[QUOTAS.length];
     private final RateMeter[] meters = new RateMeter[RATES];
+    private final ThrottledTime throttled;
     private volatile long tenantId;
     private long untakenBytesOut;
     private long untakenRequests;
@@ -67,6 +68,7 @@ final class Account {
         long now = clock.nanos();
         writesHeldUntilNanos = now;
         turnsEndNanos = now;
+        throttled = new ThrottledTime(now);
         Arrays.setAll(meters, index -> rates.open(tenant, QUOTAS[index], now));
     }
 
@@ -87,6 +89,12 @@ final class Account {
         noteChange();
     }
 
+    /** One of its requests has been found to have to wait so long. */
+    synchronized void countWait(int millis) {
+        throttled.onWait(millis, clock.nanos());
+        noteChange();
+    }
+
     private void noteChange() {
         if (!isChanged) {
             isChanged = true;
@@ -94,7 +102,7 @@ final class Account {
         }
     }
 
-    synchronized Charge takeCounts() {
+    synchronized Charge takeCounts(TenantActivity activity) {
         TenantId present = tenants.idOf(tenant);
         // The name may have been created as a tenant since, which takes over its bill.
         tenantId = present.owns(tenantId) ? present.value() : tenantId;
@@ -102,6 +110,12 @@ final class Account {
         untakenBytesOut = 0;
         untakenRequests = 0;
         isChanged = false;
+
+        long now = clock.nanos();
+        activity.add(taken, throttled.takeMillis(now));
+        if (throttled.goesOnAfter(now)) {
+            noteChange();
+        }
         return taken;
     }
 

@@ -1,5 +1,6 @@
 package quire.kafka.quota;
 
+import quire.feature.usage.Traffic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ public final class Accounts {
     private static final int FIRST_PRUNING_SIZE = 64;
 
     public final RecentRefusals refusals;
+
+    /** As of the last {@link #takeCounts}. */
+    public final TenantActivity activity = new TenantActivity();
 
     final FrontEndClock clock;
     private final Broker broker;
@@ -54,8 +58,13 @@ public final class Accounts {
         List<Charge> taken = new ArrayList<>();
         // A busy account comes straight back.
         for (int left = changed.size(); left > 0; left--) {
-            taken.add(changed.remove().takeCounts());
+            Charge charge = changed.remove().takeCounts(activity);
+            // One that has only waited owes nothing.
+            if (!charge.traffic().equals(Traffic.NONE)) {
+                taken.add(charge);
+            }
         }
+        activity.advanceTo(clock.nanos());
         return taken;
     }
 

@@ -220,7 +220,7 @@ public final class ConnectionAllowance {
 
     /** How long the topic's tenant must wait before it reads or searches again. Any thread may ask. */
     public int readDebtMillis(Topic topic) {
-        return isMetered() ? accountOf(topic).searchWaitMillis() : 0;
+        return isMetered() ? counted(accountOf(topic).searchWaitMillis(), accountOf(topic)) : 0;
     }
 
     /** Whether only its requests can tell whose quotas they use, so that each topic must be given to {@link #takeOnDebt}. */
@@ -253,7 +253,15 @@ public final class ConnectionAllowance {
             return 0;
         }
         int forBytes = key == ApiKeys.PRODUCE && !advance.covers(Quota.BYTES_IN) ? debt(writer, Quota.BYTES_IN) : 0;
-        return Math.max(forBytes, advance.covers(Quota.REQUESTS) ? 0 : debt(own, Quota.REQUESTS));
+        int forRequests = advance.covers(Quota.REQUESTS) ? 0 : debt(own, Quota.REQUESTS);
+        return Math.max(counted(forBytes, writer), counted(forRequests, own));
+    }
+
+    private static int counted(int waitMillis, @Nullable Account account) {
+        if (waitMillis > 0 && account != null) {
+            account.countWait(waitMillis);
+        }
+        return waitMillis;
     }
 
     /** Lets the next request go ahead of those debts, unless its tenant has had too much in advance already. */
@@ -303,7 +311,9 @@ public final class ConnectionAllowance {
      * heartbeats behind them.
      */
     public int fetchHoldMillis() {
-        return reader == null ? 0 : fetchHold.millisLeft(reader, debt(reader, Quota.BYTES_OUT), accounts.clock.nanos());
+        return reader == null
+                ? 0
+                : counted(fetchHold.millisLeft(reader, debt(reader, Quota.BYTES_OUT), accounts.clock.nanos()), reader);
     }
 
     /** The quota for which such a request has to wait, if it has to. */

@@ -42,7 +42,7 @@ import quire.spi.BudgetService;
 import quire.storage.Store;
 import quire.storage.StoreStats;
 
-/** What {@code /metrics} says: by node and by journal, and for the few busiest tenants. No series is about a partition. */
+/** What {@code /metrics} says: by node and by journal, and for the few busiest tenants and partitions. */
 public final class Metrics {
     private final Scrape out = new Scrape();
 
@@ -56,6 +56,7 @@ public final class Metrics {
         metrics.groups(node.groups());
         metrics.queues(node.broker().service(QueueService.class).counters());
         metrics.traffic(report.engine());
+        BusiestMetrics.write(report, metrics.out);
         metrics.replication(report.engine().counters());
         metrics.moves(report.engine().moves());
         metrics.background(node.broker().service(BudgetService.class).budget());
@@ -175,13 +176,6 @@ public final class Metrics {
                 "quire.ack.latency.seconds",
                 counters.ackLatency(),
                 "From a batch's arrival to its being flushed on every in-sync replica.");
-        engine.busiestTenants()
-                .forEach(load -> out.gauge(
-                        "quire.tenant.write.bytes.per.second",
-                        load.bytesPerSecond(),
-                        "Recent writes of this node's few busiest tenants.",
-                        "tenant",
-                        load.tenant()));
     }
 
     private void compaction(Cleaner.Totals totals) {

@@ -1,5 +1,7 @@
 package quire.http.report;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.List;
 import java.util.Optional;
@@ -90,6 +92,11 @@ public record ClusterReport(
             @Nullable Long bytesPerSecond,
             @Nullable Long retainedBytes,
             String waitingFor) {}
+
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public TrafficReport traffic() {
+        return TrafficReport.of(nodes.stream().map(Node::report).filter(Objects::nonNull).toList());
+    }
 
     public Optional<Node> node(int id) {
         return nodes.stream().filter(node -> node.id() == id).findFirst();

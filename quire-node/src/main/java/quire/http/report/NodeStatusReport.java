@@ -30,7 +30,7 @@ import quire.storage.StoreStats;
  * @param diskHangs whether a trial flush has just failed or taken too long; it tries one when it tries its links
  * @param publicCertificate null unless it shows Kafka clients another than the node's own
  * @param forks from the active controller: of which partitions an operator must keep a side. An older node leaves it out.
- * @param busiestReaders likewise. The busiest writers are in {@code engine}.
+ * @param busiest null from release 0.3.0
  */
 public record NodeStatusReport(
         int id,
@@ -47,12 +47,11 @@ public record NodeStatusReport(
         boolean diskHangs,
         @Nullable String publicCertificate,
         List<String> forks,
-        List<BrokerStatus.TenantLoad> busiestReaders) {
+        @Nullable Busiest busiest) {
     private static final int STUCK_AFTER_SECONDS = 5;
 
     public NodeStatusReport {
         forks = Objects.requireNonNullElse(forks, List.of());
-        busiestReaders = Objects.requireNonNullElse(busiestReaders, List.of());
     }
 
     public NodeStatusReport(
@@ -79,7 +78,7 @@ public record NodeStatusReport(
                 false,
                 null,
                 List.of(),
-                List.of());
+                null);
     }
 
     /** Blocks. It looks for files last, since a log that was gone by then has been set aside in them. */
@@ -144,7 +143,7 @@ public record NodeStatusReport(
                 diskHangs,
                 tls == null ? null : tls.folder().publicCertificate(),
                 quorum == null ? List.of() : ForkReport.summaryOf(node.undecidedForks()),
-                node.billing().busiestReaders());
+                Busiest.onNode(engine, node.accounts().activity));
     }
 
     public boolean mayVote() {

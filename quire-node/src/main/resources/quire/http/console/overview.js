@@ -1,16 +1,14 @@
 // The cluster, for operators. It asks for /api/cluster once a second while it is in view. Nothing here grows with the number of partitions.
 import { api } from './api.js';
+import { showBusiest } from './busiest.js';
 import { showNodes } from './nodes.js';
-import { box, byId, byteRate, count, element, faint } from './page.js';
-import { linkTo } from './place.js';
+import { box, byId, count, element, faint } from './page.js';
+import { plainTable } from './table.js';
 import { showTraffic } from './traffic.js';
 
 const REFRESH_MILLIS = 1000;
 const TIMEOUT_MILLIS = 10_000;
-const TENANTS_SHOWN = 10;
 const EVENTS_SHOWN = 200;
-
-const plainTable = rows => element('table', {}, rows.map(cells => element('tr', {}, cells.map(cell => element('td', {}, cell)))));
 
 function showHealth(health, problems) {
   Object.assign(byId('health'), { textContent: health, className: health.toLowerCase() });
@@ -32,25 +30,6 @@ function showEvents(reports) {
   byId('events').replaceChildren(rows.length ? plainTable(rows) : faint('None yet'));
 }
 
-/** Each node names its ten busiest writers and readers, so a tenant's rate leaves out nodes where it isn't among them. */
-function showTenants(reports) {
-  const rates = new Map();
-  const add = (loads, key) => loads.forEach(({ tenant, bytesPerSecond }) => {
-    const rate = rates.get(tenant) ?? { tenant, written: 0, read: 0 };
-    rates.set(tenant, { ...rate, [key]: rate[key] + bytesPerSecond });
-  });
-  add(reports.flatMap(report => report.engine.busiestTenants), 'written');
-  add(reports.flatMap(report => report.busiestReaders), 'read');
-  const total = ({ written, read }) => written + read;
-  const busiest = [...rates.values()].sort((a, b) => total(b) - total(a)).slice(0, TENANTS_SHOWN);
-  const rows = busiest.map(rate => {
-    const bar = element('div', { className: 'bar' });
-    bar.style.width = `${100 * total(rate) / total(busiest[0])}%`;
-    return [linkTo('tenant', rate.tenant), bar, rate.written ? `writes ${byteRate(rate.written)}` : '', rate.read ? `reads ${byteRate(rate.read)}` : ''];
-  });
-  byId('tenants').replaceChildren(rows.length ? plainTable(rows) : faint('No writes or reads in the last few seconds'));
-}
-
 function show(cluster) {
   const reports = cluster.nodes.map(node => node.report).filter(Boolean);
   showHealth(cluster.health[0] + cluster.health.slice(1).toLowerCase(), cluster.problems);
@@ -60,7 +39,7 @@ function show(cluster) {
   showNodes(cluster);
   showTraffic(reports);
   showEvents(reports);
-  showTenants(reports);
+  showBusiest(cluster.traffic.busiest);
 }
 
 async function refresh(page) {

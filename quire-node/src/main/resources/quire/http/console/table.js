@@ -4,6 +4,8 @@ import { here, link } from './place.js';
 
 export const numeric = (title, key, format = count) => ({ title, key, cell: row => format(row[key]), isNumeric: true });
 
+export const plainTable = rows => element('table', {}, rows.map(cells => element('tr', {}, cells.map(cell => element('td', {}, cell)))));
+
 function heading({ title, key, isNumeric }, sort) {
   const className = isNumeric ? 'number' : '';
   if (sort == null || !key) {

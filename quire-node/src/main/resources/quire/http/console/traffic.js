@@ -24,23 +24,29 @@ function percentile(buckets, boundsMicros, fraction) {
   return null;
 }
 
-function measure(reports) {
-  const sample = { time: Date.now(), messages: 0, bytes: 0 };
+/** `steps` has each node's last two reports. A node of release 0.3.0 doesn't tell the two kinds apart, and is left out. */
+function latencyOf(kind, steps) {
   const buckets = [];
-  for (const report of reports) {
-    const before = previous.get(report.id);
-    // A node that has restarted counts from zero again.
-    if (before && report.uptimeMillis > before.uptimeMillis) {
-      const [now, then] = [report.engine.counters, before.engine.counters];
-      const seconds = (report.uptimeMillis - before.uptimeMillis) / 1000;
-      sample.messages += Math.max(0, now.messages - then.messages) / seconds;
-      sample.bytes += Math.max(0, now.bytes - then.bytes) / seconds;
-      now.ackLatency.counts.forEach((total, i) =>
-        buckets[i] = (buckets[i] ?? 0) + Math.max(0, total - then.ackLatency.counts[i]));
-    }
+  let bounds = [];
+  for (const [then, now] of steps.map(pair => pair.map(report => report.engine.traffic?.latency[kind])).filter(pair => pair.every(Boolean))) {
+    now.counts.forEach((total, i) => buckets[i] = (buckets[i] ?? 0) + Math.max(0, total - then.counts[i]));
+    bounds = now.boundsMicros;
   }
-  const { boundsMicros } = reports[0].engine.counters.ackLatency;
-  return { ...sample, p50: percentile(buckets, boundsMicros, 0.5), p99: percentile(buckets, boundsMicros, 0.99) };
+  return { p50: percentile(buckets, bounds, 0.5), p99: percentile(buckets, bounds, 0.99) };
+}
+
+function measure(reports) {
+  // A node that has restarted counts from zero again.
+  const steps = reports.map(report => [previous.get(report.id), report]).filter(([before, now]) => before && now.uptimeMillis > before.uptimeMillis);
+  const rateOf = key => steps.reduce((sum, [before, now]) =>
+    sum + 1000 * Math.max(0, now.engine.counters[key] - before.engine.counters[key]) / (now.uptimeMillis - before.uptimeMillis), 0);
+  return { time: Date.now(), messages: rateOf('messages'), bytes: rateOf('bytes'), quiet: latencyOf('quiet', steps), hot: latencyOf('hot', steps) };
+}
+
+function showLatency(id, kind) {
+  drawChart(byId(id), samples.map(sample => ({ time: sample.time, ...sample[kind] })), ['p50', 'p99']);
+  const latest = Object.entries(samples.at(-1)[kind]);
+  byId(`${id}-now`).replaceChildren(...latest.map(([key, millis]) => element('span', { className: key }, ` ${key} ${millis == null ? '–' : brief(millis)} `)));
 }
 
 export function showTraffic(reports) {
@@ -57,8 +63,7 @@ export function showTraffic(reports) {
   samples.push(sample);
   samples.splice(0, samples.length - SAMPLES_KEPT);
   drawChart(byId('throughput'), samples, ['messages']);
-  drawChart(byId('latency'), samples, ['p50', 'p99']);
   byId('throughput-now').textContent = `${count(sample.messages)} · ${byteRate(sample.bytes)}`;
-  const latest = key => element('span', { className: key }, ` ${key} ${sample[key] == null ? '–' : brief(sample[key])} `);
-  byId('latency-now').replaceChildren(latest('p50'), latest('p99'));
+  showLatency('latency', 'quiet');
+  showLatency('hot-latency', 'hot');
 }

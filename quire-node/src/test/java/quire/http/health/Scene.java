@@ -152,7 +152,7 @@ public final class Scene {
                         true,
                         null,
                         List.of(),
-                        List.of()));
+                        null));
         return this;
     }
 
@@ -177,6 +177,7 @@ public final class Scene {
                     List.of(),
                     List.of(),
                     true,
+                    null,
                     null);
             return new NodeStatusReport(
                     id, 0, List.of(), List.of(), engine, was.quorum(), was.storage(), was.reaches());
@@ -211,6 +212,7 @@ public final class Scene {
                 List.of(),
                 List.of(),
                 true,
+                null,
                 null);
         return new NodeStatusReport(
                 id,

@@ -1,5 +1,9 @@
 package quire.system.operations;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Callable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -144,9 +148,44 @@ class ConsoleFiguresTest {
             Await.until("the console shows the reader", PATIENCE, () -> {
                 consumer.seek(books, 0);
                 consumer.poll(Duration.ofMillis(100));
-                return browser.text("#tenants").matches("(?s).*library\\s+reads [\\d.]+ .?B/s.*");
+                return browser.text("#readers").matches("(?s).*library\\s+[\\d.]+ .?B/s.*");
             });
         }
+    }
+
+    @Test
+    void aWriterAtItsQuotaIsNamedWithItsPartitionInTheConsoleTheStatusAndTheMetrics() throws Exception {
+        CLUSTER.createTopic("flood.logs", 2);
+        CLUSTER.quire("tenant", "quota", "flood", "bytes-in=100000").checked();
+        open("");
+        var isWriting = new AtomicBoolean(true);
+        try (var producer = producer(Map.of());
+                var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<?> writer = threads.submit(() -> {
+                while (isWriting.get()) {
+                    producer.send(new ProducerRecord<>("flood.logs", 1, "", "x".repeat(20_000)))
+                            .get();
+                }
+                return null;
+            });
+            try {
+                browser.awaitText("#throttled", "flood\\s+\\d+%");
+                browser.awaitText("#partitions", "flood.logs-1\\s");
+                awaitMatch(
+                        () -> CLUSTER.quire("status").out(),
+                        "writes +p50 .*top writers +flood .*most throttled +flood \\d+%.*partitions +flood.logs-1 ");
+                awaitMatch(
+                        () -> CLUSTER.leaderOf("flood.logs", 1).get("/metrics").body(),
+                        "cost_per_second\\{partition=\"1\",topic=\"flood.logs\".*throttled_ratio\\{tenant=\"flood\"");
+            } finally {
+                isWriting.set(false);
+            }
+            writer.get();
+        }
+    }
+
+    private static void awaitMatch(Callable<String> text, String pattern) {
+        Await.until(pattern, PATIENCE, () -> text.call().matches("(?s).*" + pattern + ".*"));
     }
 
     private static void writeTwoToEach(String topic, int partitions) {

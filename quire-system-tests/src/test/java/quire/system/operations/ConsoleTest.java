@@ -54,7 +54,7 @@ class ConsoleTest {
             browser.awaitText("#health", "Healthy");
             browser.awaitText("#throughput-now", "kB/s");
             browser.awaitText("#latency-now", "p99 \\d");
-            browser.awaitText("#tenants", "hot");
+            browser.awaitText("#writers", "hot");
 
             CLUSTER.node(3).kill();
             browser.awaitText("#node-3", "down");
