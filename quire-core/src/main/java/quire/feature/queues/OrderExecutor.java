@@ -43,7 +43,8 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
         if (topic == null || route == null || !led.serves(route)) {
             return completedFuture(QueueStatus.bare(order.partitionId(), QueueResult.NOT_LEADER));
         }
-        if (SqsTopics.ownsRow(topic, group)) {
+        // Only Quire's own tools ask for the age, and they show SQS's queues too.
+        if (SqsTopics.ownsRow(topic, group) && order.verb() != QueueOrder.Verb.DESCRIBE_WITH_AGE) {
             // A share group that has the name of an SQS queue must not touch that queue's row.
             return completedFuture(QueueStatus.bare(
                     order.partitionId(),
