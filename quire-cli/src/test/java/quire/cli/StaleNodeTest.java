@@ -105,7 +105,8 @@ class StaleNodeTest {
 
     @SuppressWarnings("NullAway") // The command reads nothing else of the report.
     private int decommission(ServingState standing, boolean hasLogs, int givenUpFiles) {
-        var engine = new BrokerStatus(standing, null, null, null, null, null, null, List.of(), null, hasLogs, null, null);
+        var engine =
+                new BrokerStatus(standing, null, null, null, null, null, null, List.of(), null, hasLogs, null, null);
         var own = new NodeStatusReport(
                 7,
                 0,

@@ -34,7 +34,9 @@ public final class StatusCommand implements Runnable {
         ClusterReport asked = api.cluster();
         Optional<ClusterReport> better = api.betterThan(asked);
         ClusterReport cluster = better.orElse(asked);
-        output.print(cluster, () -> HealthCommand.verdict(cluster) + "\n\n" + nodes(cluster) + TrafficText.of(cluster.traffic()));
+        output.print(
+                cluster,
+                () -> HealthCommand.verdict(cluster) + "\n\n" + nodes(cluster) + TrafficText.of(cluster.traffic()));
         // With no controller there is no better word to be had, and the first line says that the cluster is
         // unavailable.
         if (better.isEmpty()

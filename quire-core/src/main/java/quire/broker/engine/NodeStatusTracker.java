@@ -1,6 +1,5 @@
 package quire.broker.engine;
 
-import quire.broker.status.BusiestPartitions;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -13,6 +12,7 @@ import quire.broker.capacity.SpaceNotices;
 import quire.broker.journal.HostedJournal;
 import quire.broker.metadata.RegistrationNotices;
 import quire.broker.recovery.QuarantinedReplicas;
+import quire.broker.status.BusiestPartitions;
 import quire.broker.status.MoveMonitor;
 import quire.broker.status.PreferredLeadershipWait;
 import quire.broker.status.Readiness;

@@ -1,8 +1,8 @@
 package quire.broker.load;
 
-import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,10 +1,10 @@
 package quire.broker.status;
 
-import quire.model.Ticks;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import quire.broker.BrokerStatus.Latencies;
 import quire.model.Histogram;
+import quire.model.Ticks;
 import quire.model.metadata.JournalKind;
 
 /** How long batches wait for their acknowledgements, in each kind of journal. For the engine thread. */
@@ -35,7 +35,10 @@ final class AckLatency {
 
     /** With the commits of consumer groups, which are neither quiet nor hot. */
     Histogram all() {
-        return Arrays.stream(byKind).map(Histogram.Recorder::snapshot).reduce(Histogram::plus).orElseThrow();
+        return Arrays.stream(byKind)
+                .map(Histogram.Recorder::snapshot)
+                .reduce(Histogram::plus)
+                .orElseThrow();
     }
 
     Latencies sinceStart() {
@@ -45,6 +48,7 @@ final class AckLatency {
 
     Latencies recent() {
         Latencies now = sinceStart();
-        return new Latencies(now.quiet().since(atLastPeriodStart.quiet()), now.hot().since(atLastPeriodStart.hot()));
+        return new Latencies(
+                now.quiet().since(atLastPeriodStart.quiet()), now.hot().since(atLastPeriodStart.hot()));
     }
 }

@@ -1,11 +1,11 @@
 package quire.broker.status;
 
-import quire.model.PieceIds;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import quire.broker.BrokerStatus.PartitionLoad;
 import quire.broker.BusiestTenants;
+import quire.model.PieceIds;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
 
@@ -33,7 +33,8 @@ public final class BusiestPartitions {
                 .sorted(BY_COST.reversed())
                 .<PartitionLoad>mapMulti((piece, named) -> {
                     if (catalog.topicOfPartition(PieceIds.partitionOf(piece.pieceId)) instanceof Topic topic) {
-                        named.accept(new PartitionLoad(topic.name(), topic.indexOf(piece.pieceId), piece.costPerSecond));
+                        named.accept(
+                                new PartitionLoad(topic.name(), topic.indexOf(piece.pieceId), piece.costPerSecond));
                     }
                 })
                 .toList();

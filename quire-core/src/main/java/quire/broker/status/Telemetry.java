@@ -1,12 +1,12 @@
 package quire.broker.status;
 
-import quire.broker.BrokerStatus.PartitionLoad;
-import quire.broker.BrokerStatus.Traffic;
-import quire.model.metadata.JournalKind;
 import java.util.List;
 import quire.broker.BrokerStatus.Counters;
+import quire.broker.BrokerStatus.PartitionLoad;
+import quire.broker.BrokerStatus.Traffic;
 import quire.broker.BusiestTenants;
 import quire.model.entry.BatchBytes;
+import quire.model.metadata.JournalKind;
 import quire.protocol.NodeReport.Commits;
 import quire.spi.EngineConfig;
 

@@ -1,6 +1,5 @@
 package quire.broker.write;
 
-import quire.model.metadata.JournalKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,7 @@ import quire.broker.AppendResult;
 import quire.broker.LedJournal;
 import quire.broker.status.Telemetry;
 import quire.model.Outcome;
+import quire.model.metadata.JournalKind;
 import quire.storage.Replica;
 
 /** One leader's writes that are appended but not committed, and the part of the node's window that they hold. */

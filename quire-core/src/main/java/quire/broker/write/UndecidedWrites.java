@@ -52,7 +52,8 @@ public final class UndecidedWrites {
             }
             InFlightWrites.Appended stored = inDoubt.remove();
             ProducedBatch write = stored.write();
-            telemetry.acknowledged(write.topic().tenant(), write.batch(), stored.kind(), nowNanos - write.arrivedNanos());
+            telemetry.acknowledged(
+                    write.topic().tenant(), write.batch(), stored.kind(), nowNanos - write.arrivedNanos());
             write.done().accept(new AppendResult(Outcome.OK, stored.baseOffset(), -1));
         }
     }

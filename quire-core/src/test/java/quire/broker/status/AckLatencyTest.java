@@ -20,7 +20,8 @@ class AckLatencyTest {
         }
         latency.record(JournalKind.GROUPS, SECONDS.toNanos(900));
 
-        assertThat(latency.recent().quiet().percentileMicros(0.99).orElseThrow()).isBetween(3000.0, 5000.0);
+        assertThat(latency.recent().quiet().percentileMicros(0.99).orElseThrow())
+                .isBetween(3000.0, 5000.0);
         assertThat(latency.recent().hot().percentileMicros(0.5)).hasValue(400_000);
         assertThat(latency.all().count()).isEqualTo(201);
         assertThat(latency.all().percentileMicros(1)).hasValue(70_000_000);

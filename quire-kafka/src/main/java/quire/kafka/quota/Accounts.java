@@ -1,6 +1,5 @@
 package quire.kafka.quota;
 
-import quire.feature.usage.Traffic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.feature.quotas.RateMeters;
 import quire.feature.usage.Charge;
+import quire.feature.usage.Traffic;
 import quire.kafka.FrontEndClock;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Tenants;

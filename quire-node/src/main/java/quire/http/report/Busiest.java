@@ -19,7 +19,11 @@ import quire.kafka.quota.TenantActivity;
  * @param throttled in milliseconds for which their requests had to wait for a quota
  */
 public record Busiest(
-        List<Rate> writers, List<Rate> readers, List<Rate> requesters, List<Rate> throttled, List<PartitionLoad> partitions) {
+        List<Rate> writers,
+        List<Rate> readers,
+        List<Rate> requesters,
+        List<Rate> throttled,
+        List<PartitionLoad> partitions) {
     public record Rate(String tenant, long perSecond) {}
 
     static Busiest onNode(BrokerStatus engine, TenantActivity activity) {
@@ -37,7 +41,9 @@ public record Busiest(
     }
 
     private static List<Rate> ratesOf(List<TenantLoad> loads) {
-        return loads.stream().map(load -> new Rate(load.tenant(), load.bytesPerSecond())).toList();
+        return loads.stream()
+                .map(load -> new Rate(load.tenant(), load.bytesPerSecond()))
+                .toList();
     }
 
     /** A tenant's rate leaves out the nodes where it isn't among the busiest. Its waits are those of the node where it waits most. */
@@ -56,12 +62,14 @@ public record Busiest(
                                 BinaryOperator.maxBy(Comparator.comparingLong(PartitionLoad::costPerSecond))))
                         .values()
                         .stream()
-                        .sorted(Comparator.comparingLong(PartitionLoad::costPerSecond).reversed())
+                        .sorted(Comparator.comparingLong(PartitionLoad::costPerSecond)
+                                .reversed())
                         .limit(BusiestTenants.KEPT)
                         .toList());
     }
 
-    private static List<Rate> merged(List<Busiest> nodes, Function<Busiest, List<Rate>> rates, BinaryOperator<Long> combine) {
+    private static List<Rate> merged(
+            List<Busiest> nodes, Function<Busiest, List<Rate>> rates, BinaryOperator<Long> combine) {
         return nodes.stream()
                 .flatMap(node -> rates.apply(node).stream())
                 .collect(Collectors.toMap(Rate::tenant, Rate::perSecond, combine))

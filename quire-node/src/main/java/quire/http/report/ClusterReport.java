@@ -1,9 +1,9 @@
 package quire.http.report;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quire.model.metadata.JournalKind;
@@ -95,7 +95,8 @@ public record ClusterReport(
 
     @JsonProperty(access = JsonProperty.Access.READ_ONLY)
     public TrafficReport traffic() {
-        return TrafficReport.of(nodes.stream().map(Node::report).filter(Objects::nonNull).toList());
+        return TrafficReport.of(
+                nodes.stream().map(Node::report).filter(Objects::nonNull).toList());
     }
 
     public Optional<Node> node(int id) {

@@ -14,7 +14,8 @@ import quire.model.Histogram;
  * @param quiet how long the writes to quiet journals took lately; null if there were none
  * @param hot the same for the partitions that balancing has set apart
  */
-public record TrafficReport(@Nullable Latency quiet, @Nullable Latency hot, Busiest busiest) {
+public record TrafficReport(
+        @Nullable Latency quiet, @Nullable Latency hot, Busiest busiest) {
     public record Latency(long batches, double p50Millis, double p99Millis) {}
 
     static TrafficReport of(List<NodeStatusReport> nodes) {
