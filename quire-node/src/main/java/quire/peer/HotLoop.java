@@ -59,6 +59,7 @@ final class HotLoop {
     void takeOver(Channel channel, Consumer<Relay> onLeft, Runnable onSettled) {
         channel.deregister().addListener(_ -> {
             if (channel.isOpen()) {
+                PeerReadSizes.adaptToHotLoop(channel);
                 onLeft.accept(new Relay(channel));
                 loop.register(channel).addListener(_ -> engine.execute(onSettled));
             } else {

@@ -1,7 +1,6 @@
 package quire.peer;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
@@ -48,9 +47,6 @@ public final class Sockets {
     private static final int PROBE_SECONDS = 15;
 
     private static final WriteBufferWaterMark QUEUED_BYTES = new WriteBufferWaterMark(16 << 20, 32 << 20);
-
-    /** It is still in the processor's cache when it is decrypted and decoded. */
-    private static final int MOST_READ_BYTES = 128 << 10;
 
     private static final int CONGESTION_NAME_BYTES = 16;
     private static final RawUnixChannelOption TCP_CONGESTION =
@@ -146,7 +142,7 @@ public final class Sockets {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         channel.config().setWriteBufferWaterMark(QUEUED_BYTES);
-        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 << 10, MOST_READ_BYTES));
+        PeerReadSizes.setUp(channel, tls != null);
         if (channel instanceof EpollSocketChannel) {
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
             channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_SECONDS);

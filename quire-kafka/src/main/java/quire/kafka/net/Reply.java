@@ -12,6 +12,7 @@ import org.apache.kafka.common.protocol.Writable;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
+import quire.buffers.ScratchBuffers;
 
 /**
  * A response, encoded into buffers for one gathering write. Large runs of records are passed on without a copy.
@@ -96,7 +97,7 @@ final class Reply implements Writable {
         if (open == null || open.writableBytes() < bytes) {
             // The size of what follows large records is unknown, and usually tiny, so pieces start small and double.
             int guess = open != null ? 2 * open.capacity() : pieces.isEmpty() ? 2 * COPY_BELOW_BYTES : 256;
-            open = allocator.directBuffer(Math.max(bytes, Math.min(unplacedBytes, Math.min(guess, MAX_PIECE_BYTES))));
+            open = ScratchBuffers.takeIfSmall(allocator, Math.max(bytes, Math.min(unplacedBytes, Math.min(guess, MAX_PIECE_BYTES))));
             pieces.add(open);
         }
         unplacedBytes -= bytes;

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
+import quire.buffers.ScratchBuffers;
 
 /**
  * Gives an engine a connection's TLS records where they were read, and passes on a run of them in one buffer. Only a record that
@@ -74,7 +75,7 @@ final class RecordDecrypter {
 
     private void decryptRun(ChannelHandlerContext context, ByteBuf in, int runBytes) throws SSLException {
         int room = partial.readableBytes() + runBytes;
-        ByteBuf data = context.alloc().directBuffer(room);
+        ByteBuf data = ScratchBuffers.takeIfSmall(context.alloc(), room);
         try {
             ByteBuffer into = data.internalNioBuffer(0, room);
             decryptRecords(partial, partial.readableBytes(), into);

@@ -11,6 +11,7 @@ import java.util.Queue;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
+import quire.buffers.ScratchBuffers;
 
 /**
  * Gives an engine what a connection writes, a full record at a time, and sends a run of records in one buffer. Only the data of a
@@ -69,7 +70,7 @@ final class RecordEncrypter {
     private ByteBuf encryptRun(ChannelHandlerContext context) throws SSLException {
         int dataBytes = (int) Math.min(waitingBytes, MOST_RUN_BYTES);
         int room = dataBytes + OVERHEAD_BYTES * (1 + dataBytes / MOST_DATA_BYTES);
-        ByteBuf run = context.alloc().directBuffer(room);
+        ByteBuf run = ScratchBuffers.take(context.alloc(), room);
         try {
             ByteBuffer into = run.internalNioBuffer(0, room);
             boolean hasRoom = true;
@@ -110,7 +111,7 @@ final class RecordEncrypter {
     }
 
     private ByteBuf gather(ChannelHandlerContext context, int bytes) {
-        ByteBuf data = context.alloc().directBuffer(bytes);
+        ByteBuf data = ScratchBuffers.take(context.alloc(), bytes);
         for (ByteBuf write : writes) {
             data.writeBytes(write, write.readerIndex(), Math.min(write.readableBytes(), bytes - data.readableBytes()));
             if (data.readableBytes() == bytes) {

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
+import quire.buffers.ScratchBuffers;
 import quire.kafka.cluster.Location;
 import quire.kafka.net.InFlightRequest;
 import quire.kafka.net.Loop;
@@ -192,7 +193,7 @@ final class FetchRecordCollector implements IntFunction<ByteBuffer> {
     /** Lends the engine the buffer that will go to the socket. */
     @Override
     public ByteBuffer apply(int bytes) {
-        lent = loop.allocator().directBuffer(bytes, bytes);
+        lent = ScratchBuffers.takeIfSmall(loop.allocator(), bytes);
         return lent.nioBuffer(0, bytes);
     }
 
