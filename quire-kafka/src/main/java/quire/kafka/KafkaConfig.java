@@ -1,6 +1,7 @@
 package quire.kafka;
 
 import java.time.Duration;
+import quire.pacing.Pace;
 
 /** The front end's settings. */
 public record KafkaConfig(
@@ -10,11 +11,10 @@ public record KafkaConfig(
         this(bindHost, port, loops, newTopics, limits, FrontDoor.NONE);
     }
 
-    /** @param busyTurn see {@link quire.pacing.PacedLoop} */
-    public record Loops(int count, Duration busyTurn) {
+    public record Loops(int count, Pace pace) {
         /** It never rests. */
         public static Loops single() {
-            return new Loops(1, Duration.ZERO);
+            return new Loops(1, Pace.NO_RESTS);
         }
     }
 

@@ -4,7 +4,6 @@ import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
-import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -13,31 +12,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * An event loop with a thread of its own. One turn serves all that came during the last, so batches grow with the load.
  *
- * <p>Waking a thread costs more than serving a small request, and the sender pays too. So where cores are scarce, a busy turn is
- * followed by a rest, from which nothing wakes the loop.
+ * <p>Waking a thread costs more than serving a small request, and the sender pays too. So where cores are scarce, a turn is
+ * followed by a rest, from which nothing wakes the loop. Its {@link Pace} says how long.
  */
 public final class PacedLoop extends SingleThreadIoEventLoop {
     /** Other loops may add tasks as fast as they are run, and the sockets must still be read. */
     private static final long TASK_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-    /** Ready sockets and tasks. A lone client that waits for each reply makes fewer, so it meets no rests. */
-    static final int EVENTS_OF_A_BUSY_TURN = 4;
+    private final Pace pace;
+    private boolean hasRested;
+    private long restedNanos;
 
-    private final long busyTurnNanos;
-
-    /** @param busyTurn how long a busy turn lasts at least, with its rest. Zero never rests. */
-    public PacedLoop(String threadName, Duration busyTurn) {
-        this(null, new ThreadPerTaskExecutor(new DefaultThreadFactory(threadName, true)), busyTurn);
+    public PacedLoop(String threadName, Pace pace) {
+        this(null, new ThreadPerTaskExecutor(new DefaultThreadFactory(threadName, true)), pace);
     }
 
-    public PacedLoop(@Nullable IoEventLoopGroup group, Executor threads, Duration busyTurn) {
+    public PacedLoop(@Nullable IoEventLoopGroup group, Executor threads, Pace pace) {
         super(group, threads, Transport.BEST.io());
-        this.busyTurnNanos = busyTurn.toNanos();
+        this.pace = pace;
     }
 
     /** Another loop at the same pace, which ends with this one. */
     public PacedLoop newHelper(String threadName) {
-        var helper = new PacedLoop(threadName, Duration.ofNanos(busyTurnNanos));
+        var helper = new PacedLoop(threadName, pace);
         terminationFuture().addListener(_ -> helper.shutdownGracefully(0, 0, TimeUnit.SECONDS));
         return helper;
     }
@@ -46,15 +43,33 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
     protected void run() {
         ioHandler().initialize();
         do {
-            int events = runIo() + pendingTasks();
-            long beganNanos = System.nanoTime();
-            if (isShuttingDown()) {
-                ioHandler().prepareToDestroy();
-            }
-            runAllTasks(TASK_NANOS);
-            if (events >= EVENTS_OF_A_BUSY_TURN) {
-                LockSupport.parkNanos(beganNanos + busyTurnNanos - System.nanoTime());
-            }
+            takeTurn();
         } while (!confirmShutdown());
+    }
+
+    /** It lasts until no task is left, so a loop never rests in front of a backlog. */
+    private void takeTurn() {
+        int events = runIo() + pendingTasks();
+        // After a rest there is seldom a wait for the sockets, and reading them is part of the turn.
+        long beganNanos = hasRested ? restedNanos : System.nanoTime();
+        runTasks();
+        while (hasTasks() && !isShuttingDown()) {
+            events = Math.max(events, runIo() + pendingTasks());
+            runTasks();
+        }
+        long turnNanos = isShuttingDown() ? 0 : pace.turnNanos(events);
+        long restNanos = turnNanos == 0 ? 0 : beganNanos + turnNanos - System.nanoTime();
+        hasRested = restNanos > 0;
+        if (hasRested) {
+            LockSupport.parkNanos(restNanos);
+            restedNanos = System.nanoTime();
+        }
+    }
+
+    private void runTasks() {
+        if (isShuttingDown()) {
+            ioHandler().prepareToDestroy();
+        }
+        runAllTasks(TASK_NANOS);
     }
 }

@@ -104,8 +104,8 @@ final class EngineHost implements Host {
         this.config = config;
         this.fatalErrors = fatalErrors;
         this.plan = ThreadPlan.of(config.settings());
-        this.hints = new SchedulerHints(plan.busyTurn().isZero());
-        this.loop = new PacedLoop("engine", plan.busyTurn());
+        this.hints = new SchedulerHints(!plan.alwaysRests());
+        this.loop = new PacedLoop("engine", plan.pace());
         this.catalogFile = new CatalogFile(config.data(), "catalog");
         this.amendmentsFile = new CatalogFile(config.data(), "amendments");
         this.engineThread = fatalErrors.guard(loop);
@@ -207,11 +207,14 @@ final class EngineHost implements Host {
             FileDisk.prepareForBacklogs();
         }
         hints.review(stats.logBytes());
+        if (plan.pace() instanceof LoadPace pace) {
+            pace.review();
+        }
         idleHeap.review(stats.logBytes() + stats.readBytes() + engine.cluster().version());
     }
 
     KafkaConfig.Loops clientLoops() {
-        return new KafkaConfig.Loops(plan.clientLoops(), plan.busyTurn());
+        return new KafkaConfig.Loops(plan.clientLoops(), plan.pace());
     }
 
     void limitCatchUp(long bytesPerSecond) {

@@ -2,12 +2,13 @@ package quire.node;
 
 import java.time.Duration;
 import quire.node.config.Settings;
+import quire.pacing.Pace;
 
 /**
- * How many event loops a node has, and whether they rest. It is chosen once, from the node's cores:
+ * How many event loops a node has, and when they rest. It is chosen once, from the node's cores:
  * journal/decisions/a-thread-for-every-loop.md.
  */
-record ThreadPlan(int clientLoops, int hotLoops, Duration busyTurn) {
+record ThreadPlan(int clientLoops, int hotLoops, Pace pace) {
     /** With no more, the node's threads wait for cores anyway, and a rest gives those to threads that have work. */
     private static final int SCARCE_CORES = 2;
 
@@ -22,12 +23,17 @@ record ThreadPlan(int clientLoops, int hotLoops, Duration busyTurn) {
     static ThreadPlan of(Settings settings, int seenCores, int ownCores) {
         int clientLoops = settings.get(Settings.CLIENT_THREADS);
         int turnMicros = settings.get(Settings.BUSY_TURN_US);
-        if (turnMicros < 0) {
-            turnMicros = ownCores <= SCARCE_CORES ? SCARCE_TURN_MICROS : 0;
+        if (turnMicros < 0 && ownCores <= SCARCE_CORES) {
+            turnMicros = SCARCE_TURN_MICROS;
         }
         return new ThreadPlan(
                 clientLoops > 0 ? clientLoops : Math.clamp(seenCores / 2, 1, 4),
                 Math.clamp((ownCores + 1) / 4, 1, 4),
-                Duration.ofNanos(1000L * turnMicros));
+                turnMicros < 0 ? new LoadPace(ownCores) : new Pace.Fixed(Duration.ofNanos(1000L * turnMicros)));
+    }
+
+    /** Such a node is taken to share its cores with others. */
+    boolean alwaysRests() {
+        return pace instanceof Pace.Fixed(Duration busyTurn) && busyTurn.isPositive();
     }
 }

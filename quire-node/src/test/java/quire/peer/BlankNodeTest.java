@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import quire.model.Message;
 import quire.model.metadata.Address;
 import quire.model.metadata.Member;
+import quire.pacing.Pace;
 import quire.pacing.PacedLoop;
 import quire.protocol.ControlMessage;
 
@@ -134,7 +135,7 @@ class BlankNodeTest {
     private final class Peer implements PeerLinks.Receiver {
         final Set<Member> heard = ConcurrentHashMap.newKeySet();
         final Set<Long> calledBy = ConcurrentHashMap.newKeySet();
-        final PacedLoop loop = new PacedLoop("peer", Duration.ZERO);
+        final PacedLoop loop = new PacedLoop("peer", Pace.NO_RESTS);
         final Member self;
         final PeerLinks links;
         volatile long votersClusterId;

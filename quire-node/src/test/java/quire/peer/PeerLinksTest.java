@@ -48,6 +48,7 @@ import quire.model.metadata.Member;
 import quire.model.metadata.MetadataPosition;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
+import quire.pacing.Pace;
 import quire.pacing.PacedLoop;
 import quire.protocol.ControlMessage;
 import quire.protocol.MessageCodec;
@@ -422,7 +423,7 @@ class PeerLinksTest {
 
     private final class Peer implements PeerLinks.Receiver {
         final BlockingQueue<String> seen = new LinkedBlockingQueue<>();
-        private final PacedLoop loop = new PacedLoop("peer", Duration.ZERO);
+        private final PacedLoop loop = new PacedLoop("peer", Pace.NO_RESTS);
         private final long clusterId;
         private final PeerLinks links;
 

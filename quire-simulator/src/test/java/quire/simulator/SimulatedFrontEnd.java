@@ -12,6 +12,7 @@ import quire.kafka.cluster.UnadvertisedBrokers;
 import quire.kafka.net.ClientSession;
 import quire.kafka.net.ClientSocket;
 import quire.kafka.net.Loop;
+import quire.pacing.Pace;
 
 /** The production front end of one process, on simulated threads and sockets. It has no TLS, no logins and no groups. */
 final class SimulatedFrontEnd {
@@ -37,7 +38,7 @@ final class SimulatedFrontEnd {
         var config = new KafkaConfig(
                 "",
                 0,
-                new KafkaConfig.Loops(threads.size(), Duration.ZERO),
+                new KafkaConfig.Loops(threads.size(), Pace.NO_RESTS),
                 new KafkaConfig.NewTopics(false, 1),
                 new KafkaConfig.Limits(
                         random.between(64 << 10, 64 << 20), Duration.ofMinutes(10), Duration.ofSeconds(30)));

@@ -74,7 +74,7 @@ public final class ClientPort {
                         Transport.BEST.io()) {
                     @Override
                     protected IoEventLoop newChild(Executor threads, IoHandlerFactory io, Object... unused) {
-                        return new PacedLoop(this, threads, config.loops().busyTurn());
+                        return new PacedLoop(this, threads, config.loops().pace());
                     }
                 };
         allocator = new PooledByteBufAllocator(
