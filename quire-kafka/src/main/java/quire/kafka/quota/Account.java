@@ -54,6 +54,9 @@ final class Account {
 
     private long turnsEndNanos;
 
+    /** A bit for each. Only spending starts a debt, so the many questions in between need neither the lock nor the meters. */
+    private volatile int ratesThatMayWait;
+
     /** The connections that may still be paying for writes that they had in advance. */
     private @Nullable Set<Repayment> repayments;
 
@@ -121,12 +124,16 @@ final class Account {
 
     /** Against the quota alone. */
     synchronized void owe(Quota rate, long amount) {
-        meter(rate).spend(amount, clock.nanos());
+        long now = clock.nanos();
+        meter(rate).spend(amount, now);
+        noteDebt(rate, now);
     }
 
     synchronized void owe(Quota rate, long amount, boolean inAdvance) {
         if (inAdvance) {
-            meter(rate).spendInAdvance(amount, clock.nanos());
+            long now = clock.nanos();
+            meter(rate).spendInAdvance(amount, now);
+            noteDebt(rate, now);
         } else {
             owe(rate, amount);
         }
@@ -187,19 +194,29 @@ final class Account {
     synchronized void oweForWritersRead(long bytes) {
         owe(Quota.BYTES_OUT, bytes);
         writesHeldUntilNanos = clock.nanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis(Quota.BYTES_OUT));
+        noteDebt(Quota.BYTES_IN, clock.nanos());
     }
 
     synchronized long maxPartitions() {
         return limit(Quota.PARTITIONS);
     }
 
-    synchronized int waitMillis(Quota rate) {
-        long now = clock.nanos();
+    int waitMillis(Quota rate) {
+        return (ratesThatMayWait & bitOf(rate)) == 0 ? 0 : noteDebt(rate, clock.nanos());
+    }
+
+    /** Returns how long a request must wait for it. */
+    private synchronized int noteDebt(Quota rate, long now) {
         int wait = meter(rate).waitMillis(now);
+        boolean isHeldForReads = rate == Quota.BYTES_IN && writesHeldUntilNanos - now > 0;
+        int others = ratesThatMayWait & ~bitOf(rate);
+        ratesThatMayWait = wait > 0 || isHeldForReads ? others | bitOf(rate) : others;
         // The quota for reads may have been raised since.
-        return rate == Quota.BYTES_IN && writesHeldUntilNanos - now > 0
-                ? Math.max(wait, waitMillis(Quota.BYTES_OUT))
-                : wait;
+        return isHeldForReads ? Math.max(wait, waitMillis(Quota.BYTES_OUT)) : wait;
+    }
+
+    private static int bitOf(Quota rate) {
+        return 1 << rate.ordinal();
     }
 
     synchronized boolean tryConnect(long room) {

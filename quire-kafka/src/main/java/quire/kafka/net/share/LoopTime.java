@@ -29,7 +29,7 @@ public final class LoopTime {
 
     /** If it must, {@code retry} is called when its turn has come. */
     public boolean mustWait(Runnable retry) {
-        if (debtNanos < SLICE_NANOS && (inSlice || line.isEmpty())) {
+        if (debtNanos < SLICE_NANOS && (inSlice || !isSliceDue)) {
             return false;
         }
         line.add(retry);

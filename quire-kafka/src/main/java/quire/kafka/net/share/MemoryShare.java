@@ -56,7 +56,8 @@ abstract class MemoryShare<W> {
 
     /** The share's next waiter goes behind those of the other shares. */
     final void dequeue(W waiter) {
-        if (!line.isEmpty() && line.remove(waiter)) {
+        // The pool is asked first, since it is in the processor's cache and a quiet tenant's line isn't.
+        if (pool.waiters.get() > 0 && line.remove(waiter)) {
             pool.waiters.add(-1);
             pool.stopWaiting(this);
             if (!line.isEmpty()) {
