@@ -20,8 +20,8 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
     private static final long TASK_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     private final Pace pace;
-    private boolean hasRested;
-    private long restedNanos;
+    private boolean wasPaced;
+    private long endedNanos;
 
     public PacedLoop(String threadName, Pace pace) {
         this(null, new ThreadPerTaskExecutor(new DefaultThreadFactory(threadName, true)), pace);
@@ -50,19 +50,18 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
     /** It lasts until no task is left, so a loop never rests in front of a backlog. */
     private void takeTurn() {
         int events = runIo() + pendingTasks();
-        // After a rest there is seldom a wait for the sockets, and reading them is part of the turn.
-        long beganNanos = hasRested ? restedNanos : System.nanoTime();
+        // After a paced turn there is seldom a wait for the sockets, and reading them is part of this one.
+        long beganNanos = wasPaced ? endedNanos : System.nanoTime();
         runTasks();
         while (hasTasks() && !isShuttingDown()) {
             events = Math.max(events, runIo() + pendingTasks());
             runTasks();
         }
         long turnNanos = isShuttingDown() ? 0 : pace.turnNanos(events);
-        long restNanos = turnNanos == 0 ? 0 : beganNanos + turnNanos - System.nanoTime();
-        hasRested = restNanos > 0;
-        if (hasRested) {
-            LockSupport.parkNanos(restNanos);
-            restedNanos = System.nanoTime();
+        wasPaced = turnNanos > 0;
+        if (wasPaced) {
+            LockSupport.parkNanos(beganNanos + turnNanos - System.nanoTime());
+            endedNanos = System.nanoTime();
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class PacedLoopTest {
-    private final PacedLoop loop = new PacedLoop("paced", Duration.ofDays(1));
+    private final PacedLoop loop = new PacedLoop("paced", new Pace.Fixed(Duration.ofDays(1)));
     private final Thread thread =
             CompletableFuture.supplyAsync(Thread::currentThread, loop).join();
 
@@ -32,11 +33,8 @@ class PacedLoopTest {
 
     @Test
     void afterABusyTurnNoTaskWakesTheLoop() throws Exception {
-        loop.execute(() -> {
-            for (int i = 0; i < PacedLoop.EVENTS_OF_A_BUSY_TURN; i++) {
-                loop.execute(this::keepBusy);
-            }
-        });
+        // The loop looks at the time only now and then, and finds what is left when it has.
+        loop.execute(() -> addSlowTasks(500, () -> {}));
         while (thread.getState() != Thread.State.TIMED_WAITING) {
             Thread.sleep(1);
         }
@@ -44,9 +42,22 @@ class PacedLoopTest {
         assertThat(loop.submit(() -> {}).await(100)).isFalse();
     }
 
-    private void keepBusy() {
-        if (!loop.isShuttingDown()) {
-            loop.execute(this::keepBusy);
+    @Test
+    void aLoopDoesNotRestInFrontOfABacklog() throws Exception {
+        var left = new CountDownLatch(2000);
+        loop.execute(() -> addSlowTasks(2000, left::countDown));
+
+        assertThat(left.await(60, SECONDS)).isTrue();
+    }
+
+    private void addSlowTasks(int count, Runnable task) {
+        for (int i = 0; i < count; i++) {
+            loop.execute(() -> {
+                for (long began = System.nanoTime(); System.nanoTime() - began < 20_000; ) {
+                    Thread.onSpinWait();
+                }
+                task.run();
+            });
         }
     }
 

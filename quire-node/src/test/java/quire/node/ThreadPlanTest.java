@@ -2,28 +2,29 @@ package quire.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import quire.node.config.Settings;
+import quire.pacing.Pace;
 
 class ThreadPlanTest {
     @Test
-    void onlyANodeWithFewCoresOfItsOwnRests() {
-        assertThat(ThreadPlan.of(Settings.DEFAULTS, 32, 2).busyTurn()).isPositive();
-        assertThat(ThreadPlan.of(Settings.DEFAULTS, 4, 4).busyTurn()).isZero();
+    void onlyANodeWithFewCoresOfItsOwnAlwaysRests() {
+        assertThat(ThreadPlan.of(Settings.DEFAULTS, 32, 2).alwaysRests()).isTrue();
+        assertThat(ThreadPlan.of(Settings.DEFAULTS, 4, 4).alwaysRests()).isFalse();
+        assertThat(ThreadPlan.of(Settings.DEFAULTS, 4, 4).pace()).isInstanceOf(LoadPace.class);
     }
 
     @Test
     void aLargerNodeHasMoreLoops() {
-        assertThat(ThreadPlan.of(Settings.DEFAULTS, 4, 4)).isEqualTo(new ThreadPlan(2, 1, Duration.ZERO));
-        assertThat(ThreadPlan.of(Settings.DEFAULTS, 8, 8)).isEqualTo(new ThreadPlan(4, 2, Duration.ZERO));
+        assertThat(ThreadPlan.of(Settings.DEFAULTS, 4, 4)).returns(2, ThreadPlan::clientLoops).returns(1, ThreadPlan::hotLoops);
+        assertThat(ThreadPlan.of(Settings.DEFAULTS, 8, 8)).returns(4, ThreadPlan::clientLoops).returns(2, ThreadPlan::hotLoops);
     }
 
     @Test
     void settingsComeFirst() {
         Settings chosen = Settings.DEFAULTS.with(Map.of("busy.turn.us", "0", "clients.threads", "9"));
 
-        assertThat(ThreadPlan.of(chosen, 1, 1)).isEqualTo(new ThreadPlan(9, 1, Duration.ZERO));
+        assertThat(ThreadPlan.of(chosen, 1, 1)).isEqualTo(new ThreadPlan(9, 1, Pace.NO_RESTS));
     }
 }
