@@ -33,9 +33,10 @@ class PacedLoopTest {
 
     @Test
     void afterABusyTurnNoTaskWakesTheLoop() throws Exception {
-        // The loop looks at the time only now and then, and finds what is left when it has.
-        loop.execute(() -> addSlowTasks(500, () -> {}));
         while (thread.getState() != Thread.State.TIMED_WAITING) {
+            if (loop.pendingTasks() == 0) {
+                loop.execute(() -> addSlowTasks(500, () -> {}));
+            }
             Thread.sleep(1);
         }
 

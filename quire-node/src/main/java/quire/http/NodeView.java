@@ -88,6 +88,9 @@ public interface NodeView {
     /** What it has sent to other nodes since it started. */
     long peerSentBytes();
 
+    /** How long a busy turn of its event loops lasts at least, just now. */
+    long busyTurnNanos();
+
     GroupStats groups();
 
     /** See {@link quire.groups.Groups#summarise}. */

@@ -304,6 +304,11 @@ public final class Node implements NodeView {
     }
 
     @Override
+    public long busyTurnNanos() {
+        return host.clientLoops().pace().turnNanos(Integer.MAX_VALUE);
+    }
+
+    @Override
     public KafkaStats clients() {
         return kafka.stats();
     }
