@@ -61,6 +61,8 @@ final class Frames {
             return;
         }
         boolean isInPlace = HEADER_BYTES + writer.size() <= out.writableBytes();
+        // First, so that running out of memory leaves no header without its body.
+        out.ensureWritable(HEADER_BYTES + writer.size());
         out.writeInt(writer.size()).writeInt(writer.checksum());
         if (isInPlace) {
             out.writerIndex(out.writerIndex() + writer.size());
