@@ -11,7 +11,8 @@ import quire.pacing.Pace;
 final class LoadPace implements Pace {
     static final long LONGEST_TURN_NANOS = 1_000_000;
 
-    // The parts of its cores that the node uses where rests begin, and where they are whole. Rests save less than the difference, so
+    // The parts of its cores that the node uses where rests begin, and where they are whole. Rests save less than the
+    // difference, so
     // the pace settles.
     private static final double RESTING_FROM = 0.6;
     private static final double RESTING_FULLY_FROM = 0.75;

@@ -17,8 +17,12 @@ class ThreadPlanTest {
 
     @Test
     void aLargerNodeHasMoreLoops() {
-        assertThat(ThreadPlan.of(Settings.DEFAULTS, 4, 4)).returns(2, ThreadPlan::clientLoops).returns(1, ThreadPlan::hotLoops);
-        assertThat(ThreadPlan.of(Settings.DEFAULTS, 8, 8)).returns(4, ThreadPlan::clientLoops).returns(2, ThreadPlan::hotLoops);
+        assertThat(ThreadPlan.of(Settings.DEFAULTS, 4, 4))
+                .returns(2, ThreadPlan::clientLoops)
+                .returns(1, ThreadPlan::hotLoops);
+        assertThat(ThreadPlan.of(Settings.DEFAULTS, 8, 8))
+                .returns(4, ThreadPlan::clientLoops)
+                .returns(2, ThreadPlan::hotLoops);
     }
 
     @Test

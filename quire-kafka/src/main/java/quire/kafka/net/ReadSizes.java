@@ -44,7 +44,9 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
             public int guess() {
                 int expected = expectedBytes.getAsInt();
                 if (expected > 0) {
-                    return encrypted ? Math.clamp(expected, USUAL_BYTES, LARGEST_ENCRYPTED_BYTES) : Math.min(expected, LARGEST_BYTES);
+                    return encrypted
+                            ? Math.clamp(expected, USUAL_BYTES, LARGEST_ENCRYPTED_BYTES)
+                            : Math.min(expected, LARGEST_BYTES);
                 }
                 return isMemoryScarce.getAsBoolean() ? Connection.EARNEST_BYTES : USUAL_BYTES;
             }

@@ -97,7 +97,8 @@ final class Reply implements Writable {
         if (open == null || open.writableBytes() < bytes) {
             // The size of what follows large records is unknown, and usually tiny, so pieces start small and double.
             int guess = open != null ? 2 * open.capacity() : pieces.isEmpty() ? 2 * COPY_BELOW_BYTES : 256;
-            open = ScratchBuffers.takeIfSmall(allocator, Math.max(bytes, Math.min(unplacedBytes, Math.min(guess, MAX_PIECE_BYTES))));
+            open = ScratchBuffers.takeIfSmall(
+                    allocator, Math.max(bytes, Math.min(unplacedBytes, Math.min(guess, MAX_PIECE_BYTES))));
             pieces.add(open);
         }
         unplacedBytes -= bytes;

@@ -62,7 +62,10 @@ public final class Metrics {
         metrics.background(node.broker().service(BudgetService.class).budget());
         metrics.compaction(node.broker().service(Cleaner.class).totals());
         metrics.out.counter("quire.peer.sent.bytes", node.peerSentBytes(), "Sent to other nodes, mostly to replicate.");
-        metrics.out.gauge("quire.node.busy.turn.seconds", node.busyTurnNanos() / 1e9, "Event loops rest until a busy turn has lasted so long.");
+        metrics.out.gauge(
+                "quire.node.busy.turn.seconds",
+                node.busyTurnNanos() / 1e9,
+                "Event loops rest until a busy turn has lasted so long.");
         report.engine().replicas().forEach(replica -> metrics.journal(replica, cluster));
         metrics.storage(report.storage());
         BucketMetrics.write(BucketRoutes.statusOf(node).orElse(null), metrics.out);

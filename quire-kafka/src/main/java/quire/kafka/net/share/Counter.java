@@ -4,7 +4,8 @@ import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 
 /** A number that one thread changes, without paying for a fence, and that any thread may read. */
 public final class Counter {
-    private static final AtomicLongFieldUpdater<Counter> VALUE = AtomicLongFieldUpdater.newUpdater(Counter.class, "value");
+    private static final AtomicLongFieldUpdater<Counter> VALUE =
+            AtomicLongFieldUpdater.newUpdater(Counter.class, "value");
 
     private volatile long value;
 
