@@ -91,3 +91,7 @@ Each machine's figures, for the 60 s before the kill and the 50 s at the full ra
 
 **What stands in the way** is these hosts, by the relay's figures. They can't show whether Quire's 0.76 at the full rate comes from its windows or from its TLS and the groups' connections.
 The one lever that the table shows for Quire is to wake fewer threads for each commit, since every waking waits for the host.
+
+## Six nodes again
+
+**The question.** Do machines exist on which the relay holds 50,000 a node, and if so, does Quire hold it within 1.3 times the relay's delays? Both earlier sets were too overloaded to say.
