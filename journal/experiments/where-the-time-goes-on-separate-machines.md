@@ -95,3 +95,6 @@ The one lever that the table shows for Quire is to wake fewer threads for each c
 ## Six nodes again
 
 **The question.** Do machines exist on which the relay holds 50,000 a node, and if so, does Quire hold it within 1.3 times the relay's delays? Both earlier sets were too overloaded to say.
+
+A third set was no better, so only the relay ran on it. At 300,000 its quiet p50 was 28 to 46 ms and its p99 750 to 790, by generator. Hosts took 0.15 to 1.8 cores of each machine's six.
+A minute later, at under a quarter of that traffic, they took 0.2 to 3.0, and from other machines. So the loss isn't caused by our load, and choosing among machines wouldn't cure it.

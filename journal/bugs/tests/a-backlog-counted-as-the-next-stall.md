@@ -29,3 +29,15 @@ The hot one had 25 s of messages queued, and for half a minute got only the 500 
 
 **This one is the system's, and isn't fixed.** Five nodes that have just started use all of four cores for 1,500 small writes a second. The test wasn't changed or run again. Two earlier full runs of the new data path had passed this case.
 The profile above says where to look: compiling, interpreting, and code that still counts for the optimising compiler.
+
+**Other flags don't cure it.** Three cold nodes took 42,000 single writes, on cores that other work starved, and their threads' CPU was added up. Each figure is one run, and two equal runs gave 77.3 and 76.9 s.
+
+| flags | compilers, s | all, s |
+|---|--:|--:|
+| As they are | 13.4 | 77 |
+| Only the quick compiler | 5.8 | 68 |
+| No profiles of calls, branches or casts | 12.4 | 66 |
+| That, and the quick compiler's usual inlining | 14.4 | 72 |
+| Light profiles while the optimising compiler has a queue | 13.3 | 77 |
+
+The runs lasted from 108 to 168 s, and the shortest was the cheapest, so the differences may be only idle costs. Of 16,400 classes, all but 450 came from the cache. Without its recorded profiles, starting took twice the CPU.
