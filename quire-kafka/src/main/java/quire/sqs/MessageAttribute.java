@@ -26,6 +26,8 @@ record MessageAttribute(String name, String type, ByteBuffer value) {
     private static final Pattern TYPE = Pattern.compile("(String|Number|Binary)(\\..+)?");
     private static final int MAX_NUMBER_CHARS = 256;
     private static final int MAX_DIGITS = 38;
+    private static final BigDecimal LEAST_SIZE = new BigDecimal("1e-128");
+    private static final BigDecimal GREATEST_SIZE = new BigDecimal("1e126");
 
     /** @throws SqsException unless SQS would take it */
     static MessageAttribute of(String name, Parameters given) {
@@ -74,13 +76,20 @@ record MessageAttribute(String name, String type, ByteBuffer value) {
         if (!(MessageText.decodeIfLegal(value) instanceof String text)) {
             return MessageText.RULE;
         }
-        return type.startsWith("Number") && !isNumber(text) ? "must be a number of up to 38 digits." : null;
+        return type.startsWith("Number") && !isNumber(text) ? "must be a number of up to 38 digits, whose size is 0 or from 1e-128 to 1e126." : null;
     }
 
     private static boolean isNumber(String text) {
         try {
-            return text.length() <= MAX_NUMBER_CHARS
-                    && new BigDecimal(text).stripTrailingZeros().precision() <= MAX_DIGITS;
+            // BigDecimal also takes the digits of other scripts.
+            if (text.length() > MAX_NUMBER_CHARS || !US_ASCII.newEncoder().canEncode(text)) {
+                return false;
+            }
+            BigDecimal size = new BigDecimal(text).abs().stripTrailingZeros();
+            return size.signum() == 0
+                    || (size.precision() <= MAX_DIGITS
+                            && size.compareTo(LEAST_SIZE) >= 0
+                            && size.compareTo(GREATEST_SIZE) <= 0);
         } catch (NumberFormatException | ArithmeticException _) {
             return false;
         }
