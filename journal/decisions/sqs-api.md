@@ -21,8 +21,11 @@ SQS's API has an SDK in every language, and the job frameworks speak it.
 - **64 receives on their way to a leader, whatever they bring.** With messages of 1 MiB that is twice what a link keeps waiting. A receive now weighs what recent replies did.
 - **Counting wrong keys as failed logins.** Keys can't be guessed, and a lockout would let anyone who knows a key's id shut its tenant out. The connection is closed, and the audit log told.
 - **Status 400 for throttling,** as SQS has it. Every SDK retries a 503.
-- **120,000 messages in flight** need 4 MiB, which is half of the most that a journal's queues may hold, and twice a tenant's room. The limit stayed.
-  At first a queue stopped at its journal's own share, 18,496 messages with a heap of 1 GB: it never came near enough to the end of that to borrow (`SqsInFlightTest`).
+- **120,000 messages in flight** need 4 MiB if each is a range of its own. At first a queue stopped at its journal's own share, 18,496 messages with a heap of 1 GB: it never came near enough to the end of that to borrow.
+  Then it stopped at 59,450, at a cap of 2 MiB for a tenant. That cap bounded nothing that the journal's 8 MiB doesn't, so a tenant now has half of that, as it has of a smaller share. Two tenants can fill a journal where it took four.
+  `SqsInFlightTest` moves and restarts a row of 120,000 ranges. Counting ranges rather than messages would allow more on small heaps, but then a deletion, which splits a range, could be refused for lack of room.
+  The test also showed that a moved queue's row stays with its sealed piece, and counts against the room there until retention takes the piece. Freeing it needs an entry that says the handoff has committed.
+- **An empty answer at that limit** broke the promise to a receive without a wait. It gets `OverLimit`, as AWS's model has it. A long poll waits.
 
 The HTTP has no pipelining and no chunked requests, which no SDK sends. With `auth=none`, requests from browsers are refused, or any web page could purge a developer's queues.
 The first simulated schedules found no bug in SQS's code, but [one in catching up](../bugs/replication/a-cleaned-copy-whose-id-was-taken-again.md).

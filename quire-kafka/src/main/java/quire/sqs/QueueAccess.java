@@ -104,6 +104,9 @@ record QueueAccess(PartitionLocator locator) {
             case OVER_QUOTA ->
                 throw SqsError.OVER_LIMIT.because(
                         "The tenant stores all that its quota allows. Deleted messages count until their retention ends.");
+            case TOO_MANY_IN_FLIGHT ->
+                throw SqsError.OVER_LIMIT.because(
+                        "The queue has no room for more messages in flight. Delete those that have been processed.");
             case NO_ROOM ->
                 throw SqsError.SERVICE_UNAVAILABLE.because(
                         "The nodes' disks, or the memory for the tenant's queues, are full.");

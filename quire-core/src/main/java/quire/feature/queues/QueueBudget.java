@@ -20,9 +20,10 @@ import quire.spi.JournalContext;
 public final class QueueBudget {
     public static final int MAX_GROUPS_PER_PARTITION = 200;
 
+    /** A tenant may have half, which holds the 120,000 messages that SQS allows in flight. */
     private static final long MAX_JOURNAL_BYTES = 8 << 20;
+
     private static final long MIN_JOURNAL_BYTES = 512 << 10;
-    private static final long MAX_TENANT_BYTES = MAX_JOURNAL_BYTES / 4;
 
     /** A journal may have so many shares, while the node uses less than this part of all its own. */
     private static final int BORROWED_SHARES = 4;
@@ -98,7 +99,7 @@ public final class QueueBudget {
     }
 
     private static long spareOf(long share, long own, long all) {
-        return Math.min(Math.min(MAX_TENANT_BYTES, share / 2) - own, share - all);
+        return Math.min(share / 2 - own, share - all);
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -155,6 +155,8 @@ final class SqsQueue {
     private void answerEmpty(Receive receive, PieceView piece, boolean keepsSomeBack) {
         if (receive.request.watches()) {
             receive.reply.accept(SqsAnswer.of(SqsResult.OK));
+        } else if (lacksRoomForMore(piece)) {
+            receive.reply.accept(SqsAnswer.of(SqsResult.TOO_MANY_IN_FLIGHT));
         } else if (keepsSomeBack || receive.sweep == Sweep.UNFINISHED) {
             receive.reply.accept(SqsAnswer.of(SqsResult.UNAVAILABLE));
         } else if (queue.deliveries.needsSweeps() && receive.sweep == Sweep.NOT_AWAITED) {
@@ -174,6 +176,12 @@ final class SqsQueue {
                     .thenAccept(
                             leads -> receive.reply.accept(SqsAnswer.of(leads ? SqsResult.OK : SqsResult.UNAVAILABLE)));
         }
+    }
+
+    private boolean lacksRoomForMore(PieceView piece) {
+        return queue.room() == 0
+                && (queue.deliveries.nextOffset() < queue.visibleEnd(piece)
+                        || !queue.deliveries.delays().isEmpty());
     }
 
     private void endRound(ReceiveRead read) {

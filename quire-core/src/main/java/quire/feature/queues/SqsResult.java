@@ -17,7 +17,9 @@ public enum SqsResult implements Coded {
     /** The tenant stores all that its quota allows. */
     OVER_QUOTA(5),
     /** The disks, the heap or the tenant's room for queues is full. */
-    NO_ROOM(6);
+    NO_ROOM(6),
+    /** The queue may have more messages, but no room to hide them in. Only a receive without a wait is told. */
+    TOO_MANY_IN_FLIGHT(7);
 
     private final int code;
 

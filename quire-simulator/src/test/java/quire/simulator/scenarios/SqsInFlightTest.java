@@ -2,47 +2,100 @@ package quire.simulator.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import quire.broker.Host;
 import quire.feature.queues.QueueDesk;
+import quire.feature.queues.Settlement;
+import quire.feature.queues.SqsAnswer;
 import quire.feature.queues.SqsDesk;
 import quire.feature.queues.SqsResult;
 import quire.feature.queues.SqsTopics;
 import quire.model.metadata.HeapLimits;
 import quire.model.metadata.NodeInfo;
+import quire.simulator.Attempt;
 import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
 import quire.simulator.SimulatedSqsHost;
 
 class SqsInFlightTest extends QueueStory {
-    private static final int MESSAGES = 13_000;
+    private static final int HOUR_MILLIS = 3_600_000;
+    private static final int MOST_IN_SQS = 120_000;
+    private static final SqsDesk.Client PRESENT = () -> SqsResult.OK;
 
     /** Half of the journal's own share holds 11,800, beside the room that a queue leaves for its tenant's others. */
     @Test
     void messagesInFlightBorrowTheRoomOfOtherJournals() {
+        SimulatedPartition queue = createQueueWithShareOf(1 << 20);
+        queue.fill(13_000);
+        cluster.awaitPreferredLeaders();
+
+        assertThat(receiveUntil(SqsResult.OK, queue)).isEqualTo(13_000);
+    }
+
+    @Test
+    void asManyAsInSqsStayHiddenThroughAMoveAndARestartThoughEachIsARange() {
+        SimulatedPartition queue = createQueueWithShareOf(8 << 20);
+        for (int sent = 0; sent <= MOST_IN_SQS; sent += 1000) {
+            queue.produce(new Attempt.Content("jobs from " + sent, 1000, -1, -1)).awaitAcknowledged();
+        }
+        cluster.awaitPreferredLeaders();
+        assertThat(receiveUntil(SqsResult.TOO_MANY_IN_FLIGHT, queue)).isEqualTo(MOST_IN_SQS);
+        for (long from = 0; from < MOST_IN_SQS; from += 2000) {
+            List<Settlement> everySecond = LongStream.range(from, from + 2000)
+                    .filter(offset -> offset % 2 == 0)
+                    .mapToObj(offset -> new Settlement(offset, 1, 2 * HOUR_MILLIS))
+                    .toList();
+            assertThat(settle(queue, everySecond).notInFlight()).isEmpty();
+        }
+
+        queue.moveTo(cluster.topology().journals().stream()
+                .filter(row -> row.kind() == queue.row().kind() && row.id() != queue.journal())
+                .findFirst()
+                .orElseThrow()
+                .id());
+        cluster.nodes().forEach(SimulatedNode::restart);
+        cluster.healAndSettle();
+
+        assertThat(receiveUntil(SqsResult.TOO_MANY_IN_FLIGHT, queue)).isZero();
+        settle(queue, List.of(new Settlement(7, 1, Settlement.DELETE)));
+        assertThat(receiveUntil(SqsResult.TOO_MANY_IN_FLIGHT, queue)).isOne();
+    }
+
+    private SimulatedPartition createQueueWithShareOf(int journalBytes) {
         startOn(SimulatedCluster.withNodes(3).pool(2, 0));
         int journals = jobs.leader().broker().cluster().topology().journals().size();
-        int heapBytes = journals * (1 << 20) * HeapLimits.BYTES_PER_QUEUE_BYTE;
+        int heapBytes = journals * journalBytes * HeapLimits.BYTES_PER_QUEUE_BYTE;
         startOn(SimulatedCluster.withNodes(3).pool(2, 0).maxProducers(heapBytes / NodeInfo.HEAP_BYTES_PER_PRODUCER));
-        SimulatedPartition queue = cluster.createTopic("acme.q", 1, Map.of(SqsTopics.TYPE, SqsTopics.STANDARD))
+        return cluster.createTopic("acme.q", 1, Map.of(SqsTopics.TYPE, SqsTopics.STANDARD))
                 .getFirst();
-        queue.fill(MESSAGES);
-        cluster.awaitPreferredLeaders();
+    }
+
+    private SqsDesk deskOf(SimulatedPartition queue) {
         queue.leader().broker().service(QueueDesk.class).attach(new Host());
         SqsDesk desk = queue.leader().broker().service(SqsDesk.class);
         desk.attach(new SimulatedSqsHost(cluster));
-        var wanted = new SqsDesk.Wanted(1000, 1 << 20, 3_600_000, 0);
-        int inFlight = 0;
-        int received;
-        do {
-            received = cluster.await(desk.receive(queue.topic(), wanted, () -> SqsResult.OK)
-                            .answer())
-                    .deliveries()
-                    .size();
-            inFlight += received;
-        } while (received > 0);
+        return desk;
+    }
 
-        assertThat(inFlight).isEqualTo(MESSAGES);
+    private SqsAnswer settle(SimulatedPartition queue, List<Settlement> settlements) {
+        SqsAnswer answer = cluster.await(deskOf(queue).settle(queue.topic(), settlements, PRESENT));
+        assertThat(answer.result()).isEqualTo(SqsResult.OK);
+        return answer;
+    }
+
+    /** Returns how many messages came before the first answer that had none. */
+    private int receiveUntil(SqsResult last, SimulatedPartition queue) {
+        var wanted = new SqsDesk.Wanted(1000, 1 << 20, HOUR_MILLIS, 0);
+        int received = 0;
+        SqsAnswer answer;
+        do {
+            answer = cluster.await(deskOf(queue).receive(queue.topic(), wanted, PRESENT).answer());
+            received += answer.deliveries().size();
+        } while (!answer.deliveries().isEmpty());
+        assertThat(answer.result()).isEqualTo(last);
+        return received;
     }
 }

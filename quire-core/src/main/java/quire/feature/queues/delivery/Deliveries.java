@@ -32,7 +32,7 @@ public final class Deliveries {
     /** They may lie anywhere, so one that is stuck holds up no other. */
     public static final int MAX_UNFINISHED = 4096;
 
-    /** As in SQS. The tenant's room in the journal is used up sooner. */
+    /** As in SQS. With small heaps, the tenant's room in the journal is used up sooner. */
     private static final int MAX_UNFINISHED_FOR_SQS = 120_000;
 
     public static final long NEVER = Long.MAX_VALUE;
