@@ -29,4 +29,10 @@ An exhausted share asks for no more than it can send. Borrowing an open file no 
 In the second row, the readers' threads took about 3 µs a message, and were busy for a fifth of a core, so their pace set the time. The first measurement had about 30 µs, on other processors.
 
 **Left.** A fetch that has waited in line for one to two seconds is answered, and its next try joins at the end, so one reader got nothing for 4.2 s.
-Queues' reads from disk (`LoanReader`) still set their memory aside among the replies, so hundreds of tenants that work off queues' backlogs at once can do the same harm.
+
+**Queues had it too,** in two ways. Both were found by reading, and shown by tests that hold the disk; neither crowd was timed.
+
+- A share group's reads (`LoanReader`) set their memory aside among the replies: 21 MB of a pool of 4 MB, for twenty tenants. They now use `DiskReadMemory` and its line.
+  Giving the messages back at once was the other option, but then each worker claims again every 100 ms. See `TenantSharesTest.readsOfACrowdOfQueuesLeftWaitingForTheDisk`.
+- SQS's receives set nothing aside, since a node reads for eight queues at a time. But those eight places served memory and disk alike, so a few backlogs kept every fresh message waiting.
+  Reads from memory now have eight of their own (`SqsBacklogsTest`).

@@ -22,7 +22,10 @@ public interface Partitions {
      */
     CompletableFuture<List<BatchBytes>> read(Topic topic, Route route, long offset, int maxBytes);
 
-    /** The same with what the index knows of each batch, and always at the pace of a consumer's backlog. */
+    /** Whether a {@link #read} from this offset would begin in memory just now. */
+    boolean isFresh(Route route, long offset);
+
+    /** A read with what the index knows of each batch, and always at the pace of a consumer's backlog. */
     CompletableFuture<List<CommittedBatch>> readStored(Topic topic, Route route, long offset, int maxBytes);
 
     /** The first batch that ends after the offset and has a timestamp of at least this. It fails and completes like a read. */

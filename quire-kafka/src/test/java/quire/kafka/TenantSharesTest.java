@@ -1,5 +1,6 @@
 package quire.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.PRODUCE_BY_NAME;
 import static quire.kafka.Requests.batch;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
@@ -24,12 +26,16 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ShareFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import quire.kafka.KafkaConfig.Limits;
+import quire.kafka.cluster.TopicIds;
 import quire.model.metadata.Quota;
+import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 
 /** Whatever mallory leaves lying in the node, on however many connections, acme is served while it lies there. */
@@ -145,6 +151,33 @@ class TenantSharesTest {
 
     @Test
     void readsOfACrowdOfTenantsLeftWaitingForTheDisk() {
+        leaveACrowdWaitingForTheDisk(old -> Requests.fetch(old, 0));
+
+        assertThat(Requests.values(mallory.getFirst().receive(FetchResponseData.class)))
+                .hasSize(1);
+        await("all have been answered", () -> node.server.stats().parkedFetches() == 0);
+    }
+
+    @Test
+    void readsOfACrowdOfQueuesLeftWaitingForTheDisk() {
+        leaveACrowdWaitingForTheDisk(old -> {
+            Route route = node.broker.cluster().catalog().routeOf(old, 0);
+            node.broker.queues.lendFirst(
+route,
+                    requireNonNull(node.broker.led(route.journal())).epoch());
+            return ShareRequests.fetch(old.tenant() + ".workers", TopicIds.of(old), 0).setMaxBytes(1 << 20);
+        });
+
+        for (RawClient worker : mallory) {
+            assertThat(worker.receive(ShareFetchResponseData.class).responses())
+                    .flatMap(topic -> topic.partitions())
+                    .flatMap(partition -> partition.acquiredRecords())
+                    .hasSize(1);
+        }
+    }
+
+    /** The disk answers once the others have been served. */
+    private void leaveACrowdWaitingForTheDisk(Function<Topic, ApiMessage> request) {
         Requests.write(acme, "acme.orders", 0, batch("x".repeat(200_000)));
         node.broker.diskTurn = new CompletableFuture<>();
         Map<RawClient, Topic> readers = new LinkedHashMap<>();
@@ -160,7 +193,7 @@ class TenantSharesTest {
         mallory.addAll(readers.keySet());
         readers.forEach((reader, old) -> {
             long before = node.server.stats().requests();
-            reader.send(Requests.fetch(old, 0));
+            reader.send(request.apply(old));
             await("it has begun", () -> node.server.stats().requests() > before);
         });
         acme.ping();
@@ -174,9 +207,6 @@ class TenantSharesTest {
                     .hasSize(1);
         }
         node.broker.diskTurn.complete(true);
-        assertThat(Requests.values(mallory.getFirst().receive(FetchResponseData.class)))
-                .hasSize(1);
-        await("all have been answered", () -> node.server.stats().parkedFetches() == 0);
     }
 
     @Test

@@ -41,6 +41,11 @@ record LedPartitions(Catalog catalog, LedJournals led, WriteDispatcher writes, H
     }
 
     @Override
+    public boolean isFresh(Route route, long offset) {
+        return led.get(route.journal()) instanceof LedJournal journal && journal.isFresh(route.pieceId(), offset);
+    }
+
+    @Override
     public long stableOffset(Route route) {
         return led.get(route.journal()) instanceof LedJournal journal ? journal.stableOffset(route.pieceId()) : 0;
     }

@@ -25,11 +25,12 @@ final class QueueNode {
     final QueueCounters counters = new QueueCounters();
     final LocalMoves localMoves = new LocalMoves();
 
-    // Apart, so that a dead-letter topic or a bucket which doesn't answer holds up nothing else.
+    // Apart, so that a dead-letter topic, a bucket or a disk which doesn't answer holds up nothing else.
     final Errands sweeps = new Errands();
     final Errands burials = new Errands();
     final Errands bucketReads = new Errands();
-    final Errands receives = new Errands();
+    private final Errands diskReceives = new Errands();
+    private final Errands freshReceives = new Errands();
 
     volatile @Nullable QueueHost host;
     volatile @Nullable SqsHost sqsHost;
@@ -106,6 +107,14 @@ final class QueueNode {
     /** Whether a read of the offset may have to wait for the bucket. */
     boolean isInBucket(PieceView piece, long offset) {
         return context.bucketHost() != null && offset < piece.localStart();
+    }
+
+    /** The line for an SQS receive that reads from this offset on. */
+    Errands receivesFrom(Route route, PieceView piece, long offset) {
+        if (context.partitions().isFresh(route, offset)) {
+            return freshReceives;
+        }
+        return isInBucket(piece, offset) ? bucketReads : diskReceives;
     }
 
     static String wordsFor(Throwable failure) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import quire.feature.queues.state.OffsetMap;
 import quire.kafka.cluster.Location;
 import quire.kafka.net.InFlightRequest;
+import quire.kafka.net.share.DiskReadMemory;
 import quire.kafka.net.share.ReplyMemory;
 import quire.kafka.quota.ConnectionAllowance;
 import quire.model.WatchedFuture;
@@ -29,8 +30,12 @@ final class LoanReader implements IntFunction<ByteBuffer> {
     /** Well within a client's timeout, after which it would drop its connection and so its other locks. */
     private static final int READ_TIMEOUT_MILLIS = 10_000;
 
+    /** How long an empty reply waits in line for memory to read into, at random up to twice this, so that a crowd doesn't retry together. */
+    private static final int STARVED_MILLIS = 1000;
+
     private final InFlightRequest call;
     private final ReplyMemory memory;
+    private final DiskReadMemory readMemory;
     private final long startNanos = System.nanoTime();
     private final CompletableFuture<Void> done = new WatchedFuture<>();
     private final ArrayDeque<LoanRecords> unread = new ArrayDeque<>(2);
@@ -43,6 +48,7 @@ final class LoanReader implements IntFunction<ByteBuffer> {
     LoanReader(InFlightRequest call, int maxBytes) {
         this.call = call;
         this.memory = call.replies();
+        this.readMemory = call.diskReads();
         this.maxBytes = maxBytes;
     }
 
@@ -96,8 +102,44 @@ final class LoanReader implements IntFunction<ByteBuffer> {
         if (memory.isScarce() || (sizeBytes > 0 && System.nanoTime() - startNanos > DISK_PATIENCE_NANOS)) {
             return giveUpOnFirst();
         }
-        readFromDisk(loan, offset, bytes);
+        if (mayReadFromDisk(loan, offset)) {
+            readFromDisk(loan, offset, bytes);
+        } else if (sizeBytes == 0 && !wasHeldBack) {
+            new PlaceInLine().join();
+        } else {
+            return giveUpOnFirst();
+        }
         return false;
+    }
+
+    /** Reads hold their memory while they queue, so a crowd of them must leave some for workers that keep up. */
+    private boolean mayReadFromDisk(LoanRecords loan, long offset) {
+        return !readMemory.isScarce()
+                || (!readMemory.isExhausted() && loan.here.journal().isReadUrgent(loan.here.pieceId(), offset));
+    }
+
+    /** Its locks haven't begun to run out, since nothing has been sent. */
+    private final class PlaceInLine implements Runnable {
+        private Runnable cancelTimeout = () -> {};
+
+        void join() {
+            int millis = STARVED_MILLIS + call.loop().clock().random().nextInt(STARVED_MILLIS);
+            cancelTimeout = call.loop().after(millis, call.guarded(this::giveUp));
+            readMemory.joinLine(this);
+        }
+
+        private void giveUp() {
+            readMemory.leaveLine(this);
+            wasHeldBack = true;
+            readOn();
+        }
+
+        /** It reads at once, so that the memory is taken before the next in line is called. */
+        @Override
+        public void run() {
+            cancelTimeout.run();
+            call.guarded(LoanReader.this::readOn).run();
+        }
     }
 
     private boolean giveUpOnFirst() {
@@ -116,12 +158,12 @@ final class LoanReader implements IntFunction<ByteBuffer> {
     private void readFromDisk(LoanRecords loan, long offset, int bytes) {
         Location.Here here = loan.here;
         int reservedBytes = Math.max(bytes, here.topic().largestBatchBytes());
-        memory.add(reservedBytes);
+        readMemory.add(reservedBytes);
         CompletableFuture<List<CommittedBatch>> read = here.journal().read(here.topic(), here.route(), offset, bytes);
         Runnable cancelTimeout = call.loop().after(READ_TIMEOUT_MILLIS, () -> read.cancel(false));
         var _ = read.whenComplete((batches, _) -> call.loop().executeBulk(call.guarded(() -> {
             cancelTimeout.run();
-            memory.add(-reservedBytes);
+            readMemory.add(-reservedBytes);
             loan.hasFailed = batches == null;
             if (batches == null || batches.isEmpty()) {
                 giveUpOnFirst();

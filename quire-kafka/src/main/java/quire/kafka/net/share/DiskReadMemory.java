@@ -1,7 +1,7 @@
 package quire.kafka.net.share;
 
 /**
- * A share of the memory that fetches set aside for their reads from disk. A read may queue for long, and may return a whole
+ * A share of the memory that fetches, and those of share groups, set aside for their reads from disk. A read may queue for long, and may return a whole
  * batch of the largest size however little it asks for. So this is apart from the {@link ReplyMemory}, which a crowd of
  * reads would exhaust for every other request: journal/bugs/reads/a-crowd-of-readers-stalled-everybody.md.
  */
