@@ -76,7 +76,9 @@ record MessageAttribute(String name, String type, ByteBuffer value) {
         if (!(MessageText.decodeIfLegal(value) instanceof String text)) {
             return MessageText.RULE;
         }
-        return type.startsWith("Number") && !isNumber(text) ? "must be a number of up to 38 digits, whose size is 0 or from 1e-128 to 1e126." : null;
+        return type.startsWith("Number") && !isNumber(text)
+                ? "must be a number of up to 38 digits, whose size is 0 or from 1e-128 to 1e126."
+                : null;
     }
 
     private static boolean isNumber(String text) {

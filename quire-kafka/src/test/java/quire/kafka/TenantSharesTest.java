@@ -163,9 +163,9 @@ class TenantSharesTest {
         leaveACrowdWaitingForTheDisk(old -> {
             Route route = node.broker.cluster().catalog().routeOf(old, 0);
             node.broker.queues.lendFirst(
-route,
-                    requireNonNull(node.broker.led(route.journal())).epoch());
-            return ShareRequests.fetch(old.tenant() + ".workers", TopicIds.of(old), 0).setMaxBytes(1 << 20);
+                    route, requireNonNull(node.broker.led(route.journal())).epoch());
+            return ShareRequests.fetch(old.tenant() + ".workers", TopicIds.of(old), 0)
+                    .setMaxBytes(1 << 20);
         });
 
         for (RawClient worker : mallory) {

@@ -49,7 +49,8 @@ final class ReceiveRead {
     /** @param done is called on the engine, even if the read fails */
     static void start(ActiveQueue queue, PieceView piece, LongList offsets, Consumer<ReceiveRead> done) {
         var read = new ReceiveRead(queue, piece, offsets);
-        read.node.receivesFrom(queue.route, piece, offsets.getLong(0))
+        read.node
+                .receivesFrom(queue.route, piece, offsets.getLong(0))
                 .add(queue.tenant, () -> read.readOn().whenComplete((_, _) -> done.accept(read)));
     }
 

@@ -39,7 +39,8 @@ class SqsInFlightTest extends QueueStory {
     void asManyAsInSqsStayHiddenThroughAMoveAndARestartThoughEachIsARange() {
         SimulatedPartition queue = createQueueWithShareOf(8 << 20);
         for (int sent = 0; sent <= MOST_IN_SQS; sent += 1000) {
-            queue.produce(new Attempt.Content("jobs from " + sent, 1000, -1, -1)).awaitAcknowledged();
+            queue.produce(new Attempt.Content("jobs from " + sent, 1000, -1, -1))
+                    .awaitAcknowledged();
         }
         cluster.awaitPreferredLeaders();
         assertThat(receiveUntil(SqsResult.TOO_MANY_IN_FLIGHT, queue)).isEqualTo(MOST_IN_SQS);
@@ -92,7 +93,8 @@ class SqsInFlightTest extends QueueStory {
         int received = 0;
         SqsAnswer answer;
         do {
-            answer = cluster.await(deskOf(queue).receive(queue.topic(), wanted, PRESENT).answer());
+            answer = cluster.await(
+                    deskOf(queue).receive(queue.topic(), wanted, PRESENT).answer());
             received += answer.deliveries().size();
         } while (!answer.deliveries().isEmpty());
         assertThat(answer.result()).isEqualTo(last);
