@@ -46,7 +46,7 @@ final class CopyKinds {
                             in.int32(),
                             in.int64(),
                             in.int32(),
-                            in.structs(CommittedBatch::read),
+                            in.structs(CommittedBatch::borrow),
                             in.structs(OffsetRange::read)));
 
     private CopyKinds() {}

@@ -50,11 +50,19 @@ public final class BatchBody implements Lender.Borrower {
         place = new Lent(lent);
     }
 
+    /** A committed batch's, which is good for as long as the cache has those bytes. */
+    public BatchBody(Cache cache, long address, int length, int checksum) {
+        this.length = length;
+        this.checksum = checksum;
+        place = new Cached(cache, address);
+        isReleased = true;
+    }
+
     public int length() {
         return length;
     }
 
-    int checksum() {
+    public int checksum() {
         return checksum;
     }
 

@@ -65,7 +65,8 @@ public final class BatchBytes {
         this(array, null);
     }
 
-    private BatchBytes(byte[] array, @Nullable BatchBody body) {
+    /** @param array only the header, if there is a body */
+    public BatchBytes(byte[] array, @Nullable BatchBody body) {
         this.array = array;
         this.body = body;
     }

@@ -27,4 +27,9 @@ public record CommittedBatch(long partitionId, long timeMillis, long bytesBefore
     public static CommittedBatch read(ByteReader in) {
         return new CommittedBatch(in.int64(), in.int64(), in.int64(), BatchBytes.read(in));
     }
+
+    /** The same for one that is on its way into the log, and may stay in the reader's buffer until then. */
+    public static CommittedBatch borrow(ByteReader in) {
+        return new CommittedBatch(in.int64(), in.int64(), in.int64(), BatchBytes.borrow(in));
+    }
 }

@@ -7,6 +7,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
 import quire.model.codec.Coded;
+import quire.model.entry.BatchBody;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Entry;
@@ -40,6 +41,7 @@ import quire.storage.index.IndexEntry;
 public record LogRecord(long address, ByteBuffer bytes) {
     public static final int HEADER_BYTES = 17;
     public static final int BATCH_HEADER_BYTES = IndexEntry.RECORD_HEADER_BYTES;
+    public static final int BYTES_BEFORE_MESSAGES = BATCH_HEADER_BYTES + BatchBytes.HEADER_BYTES;
 
     private static final int LENGTH_AT = 4;
     static final int KIND_AT = 8;
@@ -107,7 +109,7 @@ public record LogRecord(long address, ByteBuffer bytes) {
     /** Covers the fields that are read at fixed places. */
     private static int leastLength(Kind kind) {
         return switch (kind) {
-            case BATCH, COPY -> BATCH_HEADER_BYTES + BatchBytes.HEADER_BYTES;
+            case BATCH, COPY -> BYTES_BEFORE_MESSAGES;
             case CONTROL, TRUNCATE, INSTALL, REWRITE, TRANSFER -> HEADER_BYTES + Long.BYTES;
             default -> HEADER_BYTES;
         };
@@ -161,7 +163,7 @@ public record LogRecord(long address, ByteBuffer bytes) {
 
     /** A copy that outlasts the buffer. If it holds a batch, that ends after its header. */
     public LogRecord withoutMessages() {
-        byte[] kept = new byte[holdsBatch() ? BATCH_HEADER_BYTES + BatchBytes.HEADER_BYTES : length()];
+        byte[] kept = new byte[holdsBatch() ? BYTES_BEFORE_MESSAGES : length()];
         bytes.get(0, kept);
         return new LogRecord(address, ByteBuffer.wrap(kept));
     }
@@ -212,11 +214,19 @@ public record LogRecord(long address, ByteBuffer bytes) {
 
     /** For BATCH and CONTROL. */
     public Entry entry() {
-        if (kind() == Kind.BATCH) {
-            var batch = new Payload.Batch(bytes.getLong(PARTITION_AT), batchBytes(bytes.limit() - BATCH_HEADER_BYTES));
-            return new Entry(bytes.getLong(POSITION_AT), bytes.getInt(EPOCH_AT), bytes.getLong(TIME_AT), batch);
-        }
-        return afterCommittedEnd().struct(EntryCodec::read);
+        return kind() == Kind.BATCH
+                ? entryOf(batchBytes(bytes.limit() - BATCH_HEADER_BYTES))
+                : afterCommittedEnd().struct(EntryCodec::read);
+    }
+
+    /** For a BATCH whose messages lie elsewhere. */
+    public Entry entryWith(BatchBody messages) {
+        return entryOf(new BatchBytes(batchBytes(BatchBytes.HEADER_BYTES).array(), messages));
+    }
+
+    private Entry entryOf(BatchBytes batch) {
+        var payload = new Payload.Batch(bytes.getLong(PARTITION_AT), batch);
+        return new Entry(bytes.getLong(POSITION_AT), bytes.getInt(EPOCH_AT), bytes.getLong(TIME_AT), payload);
     }
 
     /** For BATCH and COPY. */

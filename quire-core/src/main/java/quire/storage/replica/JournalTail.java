@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.model.entry.BatchBody;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
 import quire.partition.JournalState;
@@ -22,6 +23,9 @@ public final class JournalTail {
     private static final Logger LOG = LoggerFactory.getLogger(JournalTail.class);
     private static final int MIN_CAPACITY = 16;
 
+    /** In place of a checksum. The rare body that really has this one is merely copied. */
+    static final int NO_BODY = 0;
+
     /** @param batch null for a control entry */
     private record Uncommitted(Entry entry, @Nullable IndexEntry batch) {}
 
@@ -35,6 +39,7 @@ public final class JournalTail {
     private long[] addresses = new long[MIN_CAPACITY];
     private int[] lengths = new int[MIN_CAPACITY];
     private int[] epochs = new int[MIN_CAPACITY];
+    private int[] bodyChecksums = new int[MIN_CAPACITY];
     private @Nullable Uncommitted[] uncommitted = new Uncommitted[MIN_CAPACITY];
     private long start;
     private int epochBeforeStart;
@@ -78,6 +83,11 @@ public final class JournalTail {
 
     public Extent extent(long position) {
         return new Extent(address(position), lengths[slot(position)]);
+    }
+
+    /** That of the {@link BatchBody} with which the entry was appended, or {@link #NO_BODY}. */
+    int bodyChecksum(long position) {
+        return bodyChecksums[checkedSlot(position)];
     }
 
     /** Null once it is committed. */
@@ -149,6 +159,9 @@ public final class JournalTail {
         addresses[slot] = address;
         lengths[slot] = length;
         epochs[slot] = entry.epoch();
+        bodyChecksums[slot] = entry.payload() instanceof Payload.Batch held && held.bytes().body() instanceof BatchBody body
+                ? body.checksum()
+                : NO_BODY;
         uncommitted[slot] = new Uncommitted(entry, batch);
         if (batch != null) {
             uncommittedBytes.addTo(batch.partitionId(), batch.sizeBytes());
@@ -243,17 +256,20 @@ public final class JournalTail {
         long[] newAddresses = new long[capacity];
         int[] newLengths = new int[capacity];
         int[] newEpochs = new int[capacity];
+        int[] newChecksums = new int[capacity];
         @Nullable Uncommitted[] newUncommitted = new Uncommitted[capacity];
         for (long position = start; position < end; position++) {
             int to = (int) position & (capacity - 1);
             newAddresses[to] = addresses[slot(position)];
             newLengths[to] = lengths[slot(position)];
             newEpochs[to] = epochs[slot(position)];
+            newChecksums[to] = bodyChecksums[slot(position)];
             newUncommitted[to] = uncommitted[slot(position)];
         }
         addresses = newAddresses;
         lengths = newLengths;
         epochs = newEpochs;
+        bodyChecksums = newChecksums;
         uncommitted = newUncommitted;
     }
 

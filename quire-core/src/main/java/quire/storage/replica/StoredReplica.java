@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quire.model.OffsetRange;
 import quire.model.codec.ByteWriter;
+import quire.model.entry.BatchBody;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Entry;
@@ -108,11 +109,16 @@ public final class StoredReplica implements Replica {
             return uncommitted;
         }
         JournalTail.Extent extent = tail.extent(position);
-        ByteBuffer bytes = ByteBuffer.allocate(extent.length());
-        if (!cache.copy(extent.address(), extent.length(), bytes)) {
+        int checksum = tail.bodyChecksum(position);
+        int copied = checksum == JournalTail.NO_BODY ? extent.length() : LogRecord.BYTES_BEFORE_MESSAGES;
+        ByteBuffer bytes = ByteBuffer.allocate(copied);
+        if (!cache.copy(extent.address(), copied, bytes)) {
             throw new IllegalArgumentException("entry " + position + " is before the start, " + start());
         }
-        return new LogRecord(extent.address(), bytes.flip()).entry();
+        var record = new LogRecord(extent.address(), bytes.flip());
+        return checksum == JournalTail.NO_BODY
+                ? record.entry()
+                : record.entryWith(new BatchBody(cache, extent.address() + copied, extent.length() - copied, checksum));
     }
 
     @Override
@@ -166,6 +172,7 @@ public final class StoredReplica implements Replica {
                     origin);
             onBatchWritten.accept(batch.partitionId());
             log.appendCopy(located, batch.bytes());
+            batch.bytes().release();
             contents.addCopy(located);
         }
     }
