@@ -29,7 +29,7 @@ import quire.storage.runtime.TaskRunner;
 public final class LogStore implements Store {
 
     /** How many checkpoints' worth of log may pile up, which bounds both a restart and the memtables. */
-    private static final int MAX_CHECKPOINTS_BEHIND = 6;
+    private static final int MAX_CHECKPOINTS_BEHIND = 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
 
