@@ -21,11 +21,17 @@ public final class RecordReader {
     private final DataFiles files;
     private final LogCache cache;
     private final StoreCounters counters;
-    private final boolean wantsNeighbours;
 
-    /** @param wantsNeighbours whether the records around these will be read soon too, so that reading ahead pays */
-    public RecordReader(Disk disk, DataFiles files, LogCache cache, StoreCounters counters, boolean wantsNeighbours) {
-        this.wantsNeighbours = wantsNeighbours;
+    public interface Visitor {
+        /**
+         * Returns whether to go on.
+         *
+         * @param record as {@link #read} would give it, but good only during the call
+         */
+        boolean visit(IndexEntry entry, @Nullable LogRecord record) throws IOException;
+    }
+
+    public RecordReader(Disk disk, DataFiles files, LogCache cache, StoreCounters counters) {
         this.disk = disk;
         this.files = files;
         this.cache = cache;
@@ -37,7 +43,7 @@ public final class RecordReader {
         List<@Nullable LogRecord> records = new ArrayList<>(entries.size());
         while (records.size() < entries.size()) {
             List<IndexEntry> stretch = stretchAt(entries, records.size(), MAX_READ_BYTES);
-            read(stretch, ByteBuffer.allocate(bytesOf(stretch)), !wantsNeighbours, records);
+            read(stretch, ByteBuffer.allocate(bytesOf(stretch)), true, records);
         }
         return records;
     }
@@ -64,31 +70,40 @@ public final class RecordReader {
 
     /** Lends the entries' batches to the visitor, up to the first that {@link #read} wouldn't give. Returns how many. */
     public int visitAnnounced(List<IndexEntry> entries, ByteBuffer scratch, Consumer<BatchView> visitor) {
-        int visited = 0;
+        int[] visited = {0};
+        try {
+            visit(entries, scratch, (entry, record) -> {
+                if (record != null) {
+                    visited[0]++;
+                    visitor.accept(new BatchView(
+                            entry.info(), record.bytes().slice(LogRecord.BATCH_HEADER_BYTES, entry.sizeBytes())));
+                }
+                return record != null;
+            });
+        } catch (IOException _) {
+            // The count shows the caller that the rest is unread.
+        }
+        return visited[0];
+    }
+
+    /** Reads through the one buffer, so that only a record which is larger makes garbage. It announces nothing, so the system may read ahead. */
+    public void visit(List<IndexEntry> entries, ByteBuffer scratch, Visitor visitor) throws IOException {
         List<@Nullable LogRecord> records = new ArrayList<>();
-        while (visited < entries.size()) {
+        for (int visited = 0; visited < entries.size(); ) {
             List<IndexEntry> stretch = stretchAt(entries, visited, Math.min(MAX_READ_BYTES, scratch.limit()));
             int length = bytesOf(stretch);
             records.clear();
-            try {
-                read(
-                        stretch,
-                        length <= scratch.limit() ? scratch.slice(0, length) : ByteBuffer.allocate(length),
-                        false,
-                        records);
-            } catch (IOException unreadable) {
-                return visited;
-            }
+            read(
+                    stretch,
+                    length <= scratch.limit() ? scratch.slice(0, length) : ByteBuffer.allocate(length),
+                    false,
+                    records);
             for (LogRecord record : records) {
-                if (record == null) {
-                    return visited;
+                if (!visitor.visit(entries.get(visited++), record)) {
+                    return;
                 }
-                IndexEntry entry = entries.get(visited++);
-                visitor.accept(new BatchView(
-                        entry.info(), record.bytes().slice(LogRecord.BATCH_HEADER_BYTES, entry.sizeBytes())));
             }
         }
-        return visited;
     }
 
     /** The entry at that index, and those that follow it on the disk as far as they fit. */

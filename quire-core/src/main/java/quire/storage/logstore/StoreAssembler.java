@@ -104,7 +104,7 @@ final class StoreAssembler {
         marks = new DamageMarks(disk, files, recovery.listing());
         contents = new TablesOfContents(
                 disk, counters, files, recovery.listing(), marks, index.health(), key -> registry.replica(key) != null);
-        records = new RecordReader(disk, files, cache, counters, false);
+        records = new RecordReader(disk, files, cache, counters);
     }
 
     private RunIndex index(DiskRecovery recovery) {
@@ -220,14 +220,13 @@ final class StoreAssembler {
     }
 
     private Reclaimer reclaimer(LogWriter log, SpaceGauge gauge, RandomGenerator random) {
-        var readingAhead = new RecordReader(disk, files, cache, counters, true);
         SegmentRewrite.Factory rewrites = inputs -> {
             var output = new RewriteOutput(disk, files, contents, index, counters, config, log.identity(), random);
             return new SegmentRewrite(
                     inputs,
                     contents,
                     registry::isRetained,
-                    readingAhead,
+                    records,
                     this::recordServedFor,
                     output,
                     config.stepBytes());

@@ -1,6 +1,7 @@
 package quire.storage.reclaim;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,6 +49,7 @@ public final class SegmentRewrite {
     private final RecordReader records;
     private final RewriteOutput output;
     private final int stepBytes;
+    private final ByteBuffer scratch;
     private final IndexCursor survivors;
 
     private @Nullable IndexEntry lastCopied;
@@ -67,6 +69,7 @@ public final class SegmentRewrite {
         this.records = records;
         this.output = output;
         this.stepBytes = stepBytes;
+        this.scratch = ByteBuffer.allocate(stepBytes / 4);
         List<IndexCursor> tables = new ArrayList<>();
         for (FileUsage input : inputs) {
             tables.add(contents.open(input.file).filter(isRetained));
@@ -88,19 +91,15 @@ public final class SegmentRewrite {
     /** Returns how many bytes it read, or 0 once all are copied. */
     long step() throws IOException {
         List<IndexEntry> entries = survivors.take(stepBytes);
-        List<@Nullable LogRecord> found = records.read(entries);
-        long bytes = 0;
-        for (int i = 0; i < entries.size(); i++) {
-            IndexEntry entry = entries.get(i);
-            LogRecord record = found.get(i);
-            bytes += entry.recordBytes();
+        records.visit(entries, scratch, (entry, record) -> {
             if (!MergedCursor.overrides(lastCopied, entry)) {
                 save(entry, record);
             }
-        }
+            return true;
+        });
         // A little at a time, or the log's next flush would queue behind a whole file.
         output.sync();
-        return bytes;
+        return entries.stream().mapToLong(IndexEntry::recordBytes).sum();
     }
 
     private void save(IndexEntry entry, @Nullable LogRecord record) throws IOException {
