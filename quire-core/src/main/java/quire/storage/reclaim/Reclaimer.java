@@ -78,6 +78,7 @@ public final class Reclaimer {
     private @Nullable SegmentRewrite rewrite;
 
     private long nextSegmentAddress;
+    private long newestSegmentMillis = Long.MIN_VALUE;
     private long allUpToDateAtDeaths = Long.MIN_VALUE;
 
     /** In the settled files, as of their last surveys. Headers count as dead. */
@@ -125,6 +126,7 @@ public final class Reclaimer {
         for (DataFile segment : files.segmentsFrom(nextSegmentAddress)) {
             unsettled.add(segment);
             nextSegmentAddress = segment.address() + 1;
+            newestSegmentMillis = snapshot.nowMillis();
         }
         for (var waiting = unsettled.iterator(); waiting.hasNext(); ) {
             DataFile file = waiting.next();
@@ -233,8 +235,10 @@ public final class Reclaimer {
         }
         FileUsage next = nextToSurvey(snapshot, isShortOfSpace ? LEAST_REST_MILLIS : restBetweenSurveys());
         if (next == null) {
-            // They must be in the segment that is being written.
-            log.requestCloseIfMostlyDead(unlocatedDeadBytes);
+            // They may be in the segment that is being written, unless that is younger than the files' rests.
+            if (isShortOfSpace || snapshot.nowMillis() >= newestSegmentMillis + MOST_REST_MILLIS) {
+                log.requestCloseIfMostlyDead(unlocatedDeadBytes);
+            }
             return false;
         }
         surveyOrder.addLast(next);
