@@ -27,7 +27,10 @@ import quire.storage.disk.Disk;
  */
 public final class SpareSegments {
     private static final String PREFIX = "spare-";
-    private static final int MAX_SPARES = 14;
+
+    /** As many as one rewrite retires. A fast log needs them all before the next. */
+    private static final int MAX_SPARES = 32;
+
     private static final int TAKES_PER_OLDEST = 32;
     /** The log is busy until it takes longer than this to write an eighth of a segment. */
     private static final long LULL_MILLIS = 8_000;

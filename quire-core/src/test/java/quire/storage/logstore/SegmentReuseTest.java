@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,6 +138,28 @@ class SegmentReuseTest {
 
         assertThat(spares()).isEmpty();
         assertThat(workload.store().space()).isEqualTo(Space.ENOUGH);
+    }
+
+    /** Files rest between surveys, and their dead bytes were then taken to be in the open segment. A short one is never reused. */
+    @Test
+    void aFastLogOfShortLivedDataFillsItsSegments() throws IOException {
+        Set<String> segments = new HashSet<>();
+        for (int tick = 0; tick < 200; tick++) {
+            produce(20);
+            journal.expire(0, 600);
+            segments.addAll(workload.files(".log"));
+        }
+
+        assertThat(segments).hasSizeLessThanOrEqualTo((int) (workload.store().flushedBytes() / SEGMENT_BYTES) + 1);
+    }
+
+    @Test
+    void asManySegmentsAsOneRewriteRetiresAreAllKept() {
+        produce(8000);
+        journal.expire(0, 0);
+        workload.running().runFor(1000);
+
+        assertThat(spares()).hasSizeGreaterThan(28);
     }
 
     private void leaveSpares() {
