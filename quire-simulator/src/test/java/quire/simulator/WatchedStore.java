@@ -3,7 +3,9 @@ package quire.simulator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
@@ -19,9 +21,12 @@ import quire.storage.StoreStats;
 
 /**
  * Lets the invariants see each entry as it is applied, and the replicas without creating any. A batch's body is gone as soon as it is
- * released, so any use after that fails.
+ * released and flushed, so any use after that fails.
  */
 final class WatchedStore implements Store {
+    private record Released(BatchBody body, long logEnd) {}
+
+    private final Queue<Released> unflushed = new ArrayDeque<>();
     private final Store store;
     private final BiConsumer<Integer, Entry> onApplied;
     private final Int2ObjectMap<Replica> replicas = new Int2ObjectOpenHashMap<>();
@@ -42,6 +47,16 @@ final class WatchedStore implements Store {
                 : entry;
     }
 
+    private static void destroy(BatchBody body) {
+        body.moveTo((_, _, _) -> false, Long.MAX_VALUE, _ -> {});
+    }
+
+    private void destroyFlushedBodies() {
+        while (unflushed.peek() instanceof Released next && next.logEnd() <= store.flushedBytes()) {
+            destroy(unflushed.remove().body());
+        }
+    }
+
     @Nullable
     Replica existing(int journal) {
         return replicas.get(journal);
@@ -52,6 +67,7 @@ final class WatchedStore implements Store {
         store.listen(new Listener() {
             @Override
             public void flushed(int journal) {
+                destroyFlushedBodies();
                 listener.flushed(journal);
             }
 
@@ -63,7 +79,11 @@ final class WatchedStore implements Store {
                 listener.applied(journal, entry);
                 if (entry.payload() instanceof Payload.Batch batch
                         && batch.bytes().body() instanceof BatchBody body) {
-                    body.moveTo((_, _, _) -> false, Long.MAX_VALUE, _ -> {});
+                    if (existing(journal) instanceof Replica replica && replica.flushedEnd() > entry.position()) {
+                        destroy(body);
+                    } else {
+                        unflushed.add(new Released(body, store.flushedBytes() + store.unflushedBytes()));
+                    }
                 }
             }
 

@@ -1,6 +1,7 @@
 package quire.model.entry;
 
 import java.nio.ByteBuffer;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -10,7 +11,7 @@ import quire.model.codec.Lender;
  * What follows a large batch's header. It never changes, and lies in memory that has one owner at a time:
  *
  * <pre>
- * the buffer that it arrived in  --append-->  the log's cache  --commit, and then the cache's turn-->  gone
+ * the buffer that it arrived in  ---fill--->  the log's cache  --commit, and then the cache's turn-->  gone
  *               |                                  |
  *               +-----------> the heap <-----------+    if the owner needs its memory back sooner
  * </pre>
@@ -28,18 +29,22 @@ public final class BatchBody implements Lender.Borrower {
 
     private sealed interface Place {}
 
-    /** It is read only under the body's lock. */
+    /** It is read only under the {@link #loan}. */
     private record Lent(ByteBuffer bytes) implements Place {}
 
     private record OnHeap(ByteBuffer bytes) implements Place {}
 
     private record Cached(Cache cache, long address) implements Place {}
 
+    /** The flusher and the links share it while they read lent bytes, and the lender takes it to have them back. */
+    private final StampedLock loan = new StampedLock();
+
     private final int length;
     private final int checksum;
     private volatile Place place;
 
-    /** For the engine's thread. */
+    // For the engine's thread.
+    private boolean wasAppended;
     private boolean isReleased;
 
     BatchBody(ByteBuffer lent) {
@@ -55,6 +60,7 @@ public final class BatchBody implements Lender.Borrower {
         this.length = length;
         this.checksum = checksum;
         place = new Cached(cache, address);
+        wasAppended = true;
         isReleased = true;
     }
 
@@ -68,27 +74,44 @@ public final class BatchBody implements Lender.Borrower {
 
     @Override
     public boolean isBorrowing() {
-        return place instanceof Lent;
+        return place instanceof Lent || loan.isReadLocked();
     }
 
     @Override
-    public synchronized void giveBack() {
-        if (place instanceof Lent) {
-            place = new OnHeap(copy());
+    public void giveBack() {
+        long stamp = loan.writeLock();
+        try {
+            if (place instanceof Lent(ByteBuffer bytes)) {
+                place = new OnHeap(ByteBuffer.allocate(length).put(bytes).flip());
+            }
+        } finally {
+            loan.unlockWrite(stamp);
         }
     }
 
-    /** @param store puts the bytes into the cache, at that address */
-    public synchronized void moveTo(Cache cache, long address, Consumer<ByteBuffer> store) {
-        place = read(bytes -> {
-            store.accept(bytes);
-            return new Cached(cache, address);
-        });
+    /** Its entry is being appended, so it is needed until its {@link #release}. Returns whether that is the first time. */
+    public boolean noteAppended() {
+        boolean isFirst = !wasAppended;
+        wasAppended = true;
         isReleased = false;
+        return isFirst;
+    }
+
+    /**
+     * For one thread at a time.
+     *
+     * @param store puts the bytes into the cache, at that address
+     */
+    public void moveTo(Cache cache, long address, Consumer<ByteBuffer> store) {
+        read(bytes -> {
+            store.accept(bytes);
+            place = new Cached(cache, address);
+            return bytes;
+        });
     }
 
     /** Its cache is about to drop what lies before an address. */
-    public synchronized void leaveIfBefore(long address) {
+    public void leaveIfBefore(long address) {
         if (!isReleased && place instanceof Cached cached && cached.address() < address) {
             place = new OnHeap(copy());
         }
@@ -117,10 +140,13 @@ public final class BatchBody implements Lender.Borrower {
 
     /** The reader must neither change the buffer's bytes nor keep it. While it reads lent ones, their owner can't have them back. */
     <T> T read(Function<ByteBuffer, T> reader) {
-        synchronized (this) {
+        long stamp = loan.readLock();
+        try {
             if (place instanceof Lent(ByteBuffer bytes)) {
                 return reader.apply(bytes.duplicate());
             }
+        } finally {
+            loan.unlockRead(stamp);
         }
         return reader.apply(place instanceof OnHeap(ByteBuffer bytes) ? bytes.duplicate() : copy());
     }

@@ -3,6 +3,8 @@ package quire.storage.log;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import quire.model.entry.BatchBody;
 import quire.model.entry.BatchBytes;
 
@@ -15,13 +17,23 @@ import quire.model.entry.BatchBytes;
  *
  * <p>It owns the {@linkplain BatchBody bodies} of the large batches that it is given. One that isn't yet released when its chunk is
  * due to be reused is moved to the heap.
+ *
+ * <p>The engine only reserves a body's addresses. Whoever first needs them fills them, and that is nearly always the flusher. Every
+ * way to the bytes goes through {@link #fillBefore}, so neither a flush nor a reader can pass an unfilled address.
  */
 public final class LogCache implements BatchBody.Cache {
     private static final int MAX_CHUNK_BYTES = 1 << 20;
 
+    /** With more unflushed, the flusher is what writes wait for, and loans would run out. So the engine fills for itself. */
+    private static final int MOST_CHUNKS_LEFT_TO_FLUSHER = 4;
+
     private record Resident(BatchBody body, long address) {}
 
     private final ArrayDeque<Resident> residents = new ArrayDeque<>();
+
+    /** Oldest first. One leaves it only once it is filled, under its lock. */
+    private final Queue<Resident> unfilled = new ConcurrentLinkedQueue<>();
+
     private final int chunkShift;
     private final int chunkBytes;
     private final int chunksWanted;
@@ -56,21 +68,55 @@ public final class LogCache implements BatchBody.Cache {
             residents.removeFirst();
         }
         if (batch.body() instanceof BatchBody body) {
-            long address = endAddress;
-            body.moveTo(this, address, bytes -> append(bytes, flushedAddress));
-            residents.add(new Resident(body, address));
+            var resident = new Resident(body, endAddress);
+            if (!body.noteAppended()) {
+                // Its earlier place may be unfilled now, and gone by the next flush.
+                fillBefore(endAddress);
+                body.moveTo(this, endAddress, bytes -> append(bytes, flushedAddress));
+            } else if (reserve(body.length(), flushedAddress) - flushedAddress < MOST_CHUNKS_LEFT_TO_FLUSHER << chunkShift) {
+                unfilled.add(resident);
+            } else {
+                fill(resident);
+            }
+            residents.add(resident);
         }
     }
 
     void append(ByteBuffer bytes, long flushedAddress) {
-        for (int done = 0, length = bytes.remaining(); done < length; ) {
-            if (endAddress >> chunkShift == endChunk) {
-                addChunk(flushedAddress);
+        put(reserve(bytes.remaining(), flushedAddress), bytes);
+    }
+
+    /** Returns the first of the addresses. */
+    private long reserve(int length, long flushedAddress) {
+        endAddress += length;
+        while (length > 0 && endChunk << chunkShift < endAddress) {
+            addChunk(flushedAddress);
+        }
+        return endAddress - length;
+    }
+
+    /** Any thread may call it. */
+    private void fillBefore(long address) {
+        while (unfilled.peek() instanceof Resident next && next.address() < address) {
+            synchronized (unfilled) {
+                if (next.equals(unfilled.peek())) {
+                    fill(next);
+                    unfilled.remove();
+                }
             }
-            int count = Math.min(length - done, chunkBytes - indexOf(endAddress));
-            chunkOf(endAddress).put(indexOf(endAddress), bytes, bytes.position() + done, count);
+        }
+    }
+
+    private void fill(Resident resident) {
+        resident.body().moveTo(this, resident.address(), bytes -> put(resident.address(), bytes));
+    }
+
+    private void put(long address, ByteBuffer bytes) {
+        for (int done = 0, length = bytes.remaining(); done < length; ) {
+            long at = address + done;
+            int count = Math.min(length - done, chunkBytes - indexOf(at));
+            chunkOf(at).put(indexOf(at), bytes, bytes.position() + done, count);
             done += count;
-            endAddress += count;
         }
     }
 
@@ -110,6 +156,7 @@ public final class LogCache implements BatchBody.Cache {
         if (address < oldestAddress) {
             return false;
         }
+        fillBefore(address + length);
         for (int done = 0; done < length; ) {
             long at = address + done;
             int count = Math.min(length - done, chunkBytes - indexOf(at));
@@ -131,7 +178,9 @@ public final class LogCache implements BatchBody.Cache {
     /** The first contiguous part of some unflushed bytes, without a copy. */
     ByteBuffer unflushed(long fromAddress, long toAddress) {
         int index = indexOf(fromAddress);
-        return chunkOf(fromAddress).slice(index, (int) Math.min(toAddress - fromAddress, chunkBytes - index));
+        int length = (int) Math.min(toAddress - fromAddress, chunkBytes - index);
+        fillBefore(fromAddress + length);
+        return chunkOf(fromAddress).slice(index, length);
     }
 
     private ByteBuffer chunkOf(long address) {
