@@ -325,7 +325,11 @@ public final class JournalState implements JournalView {
 
     /** The whole state, for {@link #decode}. */
     public byte[] encode() {
-        ByteWriter out = new ByteWriter();
+        return encode(new ByteWriter());
+    }
+
+    /** @param out empty. One with room spares the garbage of its growing. */
+    public byte[] encode(ByteWriter out) {
         epochStarts.writeAll(out);
         writePosition(out);
         PartitionCodec.writeAll(partitions, out);
@@ -335,7 +339,11 @@ public final class JournalState implements JournalView {
 
     /** What changed since the last call, or since decoding, for {@link #applyChanges}. Idle partitions cost nothing. */
     public byte[] takeChanges() {
-        ByteWriter out = new ByteWriter();
+        return takeChanges(new ByteWriter());
+    }
+
+    /** @param out as for {@link #encode(ByteWriter)} */
+    public byte[] takeChanges(ByteWriter out) {
         epochStarts.writeChanges(out);
         writePosition(out);
         PartitionCodec.writeChanges(partitions, changedPartitions, out);

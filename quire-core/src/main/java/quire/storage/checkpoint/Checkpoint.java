@@ -177,7 +177,7 @@ public record Checkpoint(
     }
 
     /** What later checkpoints build on comes first. A restart reads the rest of only the last. */
-    ByteBuffer encode() {
+    ByteBuffer encodeAsFrame() {
         ByteWriter out = writeChanges(removedFiles, files, replicas);
         out.int64(sequence)
                 .int64(diskId)
@@ -188,12 +188,17 @@ public record Checkpoint(
         out.list(replicas, ReplicaImage::writeRest);
         out.list(transfers, TransferImage::write);
         replicas.forEach(replica -> out.structs(replica.earlyEvictions(), Payload.Eviction::write));
-        return out.view();
+        return frameOf(out);
     }
 
-    /** For a frame ahead of the checkpoint, which then leaves those states out. */
+    private static ByteBuffer frameOf(ByteWriter out) {
+        ByteBuffer frame = out.view().putInt(Integer.BYTES, out.size() - FrameCheck.HEADER_BYTES);
+        return frame.putInt(0, CheckpointFiles.checksum(frame));
+    }
+
+    /** A frame ahead of the checkpoint, which then leaves those states out. */
     ByteBuffer encodeOnlyStates(List<ReplicaImage> some) {
-        return writeChanges(List.of(), List.of(), some).view();
+        return frameOf(writeChanges(List.of(), List.of(), some));
     }
 
     static boolean isOnlyStates(ByteBuffer encoded) throws IOException {
@@ -202,9 +207,11 @@ public record Checkpoint(
         return in.isAtEnd();
     }
 
+    /** It begins with room for a frame's header. */
     private ByteWriter writeChanges(List<FileImage> removed, List<FileImage> added, List<ReplicaImage> changed) {
         int stateBytes = changed.stream().mapToInt(ReplicaImage::stateBytes).reduce(0, Math::addExact);
         return new ByteWriter(stateBytes + 256 * changed.size() + 4096)
+                .raw(new byte[FrameCheck.HEADER_BYTES])
                 .bytes(identity.encode())
                 .list(removed, FileImage::write)
                 .list(added, FileImage::write)

@@ -32,7 +32,6 @@ import quire.storage.runtime.StoreCounters;
  */
 public final class CheckpointFiles {
     private static final Pattern NAME = Pattern.compile("[0-7][0-9a-f]{15}-[ab]\\.checkpoint");
-    private static final int FRAME_HEADER_BYTES = FrameCheck.HEADER_BYTES;
     private static final int MAX_CHECKPOINTS = 256;
     /** A pair with a large state may have more, since a restart takes no longer over one than over this much of the state. */
     private static final int WHOLE_BYTES_PER_CHECKPOINT = 128 << 10;
@@ -283,7 +282,7 @@ public final class CheckpointFiles {
         Checkpoint rest = whole.with(whole.replicas().stream()
                 .map(replica -> isLarge.test(replica) ? replica.with(false, List.of()) : replica)
                 .toList());
-        return new Opening(whole, whole.replicas().stream().filter(isLarge).toList(), frameOf(rest.encode()));
+        return new Opening(whole, whole.replicas().stream().filter(isLarge).toList(), rest.encodeAsFrame());
     }
 
     /**
@@ -294,7 +293,7 @@ public final class CheckpointFiles {
     void carryOver(Checkpoint some, boolean areAll) throws IOException {
         try {
             Successor begun = successorFor(some, List.of("a", "b"));
-            long end = write(begun.names, begun.length, frameOf(some.encodeOnlyStates(some.replicas())));
+            long end = write(begun.names, begun.length, some.encodeOnlyStates(some.replicas()));
             Set<Integer> keys =
                     some.replicas().stream().map(Checkpoint.ReplicaImage::key).collect(Collectors.toSet());
             successor = new Successor(begun.names, end, new Renewal(areAll, true, keys));
@@ -337,7 +336,7 @@ public final class CheckpointFiles {
             begun = successorFor(opening.whole(), copies);
             end = begun.length;
             for (Checkpoint.ReplicaImage replica : opening.large()) {
-                end = write(begun.names, end, frameOf(opening.whole().encodeOnlyStates(List.of(replica))));
+                end = write(begun.names, end, opening.whole().encodeOnlyStates(List.of(replica)));
             }
             end = write(begun.names, end, opening.rest());
         } catch (DiskFullException e) {
@@ -360,17 +359,12 @@ public final class CheckpointFiles {
     /** The files that the checkpoint names must already be synced. It can be repeated after a {@link DiskFullException}. */
     void append(Checkpoint checkpoint) throws IOException {
         try {
-            length = write(names, length, frameOf(checkpoint.encode()));
+            length = write(names, length, checkpoint.encodeAsFrame());
         } catch (DiskFullException e) {
             abandonSuccessor();
             throw e;
         }
         count++;
-    }
-
-    private static ByteBuffer frameOf(ByteBuffer body) {
-        ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + body.remaining());
-        return frame.putInt(0).putInt(body.remaining()).put(body).flip().putInt(0, checksum(frame));
     }
 
     /** Returns where the frame ends. */

@@ -12,7 +12,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import quire.model.codec.ByteWriter;
 import quire.partition.JournalState;
+import quire.storage.StoreConfig;
 import quire.storage.index.IndexCursor;
 import quire.storage.index.IndexHealth;
 import quire.storage.index.IndexRun;
@@ -84,6 +86,9 @@ public final class CheckpointWriter {
     private final Collection<StoredReplica> replicas;
     private final long diskId;
 
+    /** For the engine's thread. Most states and their changes fit. */
+    private final ByteBuffer scratch;
+
     /** By replica key: the state objects that the last checkpoint saw, and the positions that they had. */
     private Map<Integer, Seen> seen = new HashMap<>();
 
@@ -106,7 +111,9 @@ public final class CheckpointWriter {
             RetiredFiles retired,
             LogWriter log,
             Collection<StoredReplica> replicas,
-            long diskId) {
+            long diskId,
+            StoreConfig config) {
+        this.scratch = ByteBuffer.allocate(config.checkpointBytes() / 64);
         this.pair = pair;
         this.files = files;
         this.index = index;
@@ -194,12 +201,16 @@ public final class CheckpointWriter {
                 if (bytes >= enoughBytes && state.partitionCount() > 0) {
                     return false;
                 }
-                var encoded = new Encoded(state, state.position(), takeChanges(contents), hold(state.encode()));
+                var encoded = new Encoded(state, state.position(), takeChanges(contents), hold(state.encode(emptyWriter())));
                 encodedAhead.put(contents.key(), encoded);
                 bytes += encoded.whole.capacity();
             }
         }
         return true;
+    }
+
+    private ByteWriter emptyWriter() {
+        return new ByteWriter(scratch.clear());
     }
 
     /** All the states together may take more than a heap that is full of partitions has left. */
@@ -226,7 +237,7 @@ public final class CheckpointWriter {
         }
         return last != null && last.state.refersTo(state) && last.position == state.position()
                 ? earlier
-                : concat(earlier, List.of(ByteBuffer.wrap(state.takeChanges())));
+                : concat(earlier, List.of(ByteBuffer.wrap(state.takeChanges(emptyWriter()))));
     }
 
     /** Does about so many bytes of the encoding that {@link #draft} would do. Returns whether little is left for that. */

@@ -215,7 +215,7 @@ final class StoreAssembler {
     }
 
     private Checkpointer checkpointer(CheckpointFiles pair, LogWriter log, StoredReplicas replicas, long diskId) {
-        var writer = new CheckpointWriter(pair, files, index, retired, log, replicas.all(), diskId);
+        var writer = new CheckpointWriter(pair, files, index, retired, log, replicas.all(), diskId, config);
         return new Checkpointer(writer, pair, log, retired, tasks, config);
     }
 

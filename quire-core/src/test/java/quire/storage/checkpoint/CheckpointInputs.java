@@ -12,9 +12,10 @@ public final class CheckpointInputs {
     private CheckpointInputs() {}
 
     public static ByteBuffer sample(Disk disk) throws IOException {
-        return Objects.requireNonNull(CheckpointReader.readNewest(disk, disk.list(), Arena.global()))
+        ByteBuffer frame = Objects.requireNonNull(CheckpointReader.readNewest(disk, disk.list(), Arena.global()))
                 .checkpoint()
-                .encode();
+                .encodeAsFrame();
+        return frame.position(FrameCheck.HEADER_BYTES).slice();
     }
 
     public static void read(ByteBuffer bytes) throws IOException {
