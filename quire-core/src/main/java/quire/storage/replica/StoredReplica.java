@@ -3,6 +3,7 @@ package quire.storage.replica;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -38,6 +39,7 @@ public final class StoredReplica implements Replica {
     private final FreshReader fresh;
     private final RandomGenerator random;
     private final LongConsumer onBatchWritten;
+    private final Set<StoredReplica> unflushed;
     private long flushedEnd;
     /** Where the next copies lead, until the log has been told. */
     private @Nullable Transfer unloggedGoal;
@@ -46,7 +48,10 @@ public final class StoredReplica implements Replica {
 
     private long installPosition;
 
-    /** @param tail all of which is flushed */
+    /**
+     * @param tail all of which is flushed
+     * @param unflushed it adds itself there whenever a flush may raise its {@link #flushedEnd}
+     */
     StoredReplica(
             JournalTail tail,
             LogWriter log,
@@ -54,7 +59,9 @@ public final class StoredReplica implements Replica {
             PartitionReader reader,
             TaskRunner tasks,
             RandomGenerator random,
-            LongConsumer onBatchWritten) {
+            LongConsumer onBatchWritten,
+            Set<StoredReplica> unflushed) {
+        this.unflushed = unflushed;
         this.tail = tail;
         this.contents = tail.contents();
         this.log = log;
@@ -135,6 +142,7 @@ public final class StoredReplica implements Replica {
             log.append(Kind.CONTROL, contents.key(), body.toArray());
         }
         tail.add(entry, located, address, (int) (log.endAddress() - address));
+        unflushed.add(this);
     }
 
     @Override
@@ -269,6 +277,7 @@ public final class StoredReplica implements Replica {
         installAddress = log.append(Kind.INSTALL, contents.key(), body);
         installPosition = state.position();
         tail.install(state, transfer, installAddress);
+        unflushed.add(this);
     }
 
     /** Writes the uncommitted entries again, so that the damaged segment that held some of them can be rewritten. */

@@ -1,8 +1,10 @@
 package quire.storage.replica;
 
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -28,6 +30,8 @@ public final class StoredReplicas {
     /** The memtables hold at most one indexed entry for this many bytes of cache, however small batches are. */
     private static final int CACHE_BYTES_PER_ENTRY = 512;
 
+    private static final Comparator<ReplicaContents> BY_JOURNAL = Comparator.comparingInt(ReplicaContents::journal);
+
     private final LogWriter log;
     private final LogCache cache;
     private final DataFiles files;
@@ -37,6 +41,10 @@ public final class StoredReplicas {
     private final Function<ReplicaContents, PartitionReader> readers;
     private final LongConsumer onBatchWritten;
     private final NavigableMap<Integer, StoredReplica> replicas = new TreeMap<>();
+
+    /** A flush concerns only these few. */
+    private final Set<StoredReplica> unflushed = new ObjectLinkedOpenHashSet<>();
+
     private long deathsOfDropped;
     private int lastShedJournal;
 
@@ -62,7 +70,7 @@ public final class StoredReplicas {
 
     public StoredReplica adopt(JournalTail tail) {
         StoredReplica replica =
-                new StoredReplica(tail, log, cache, readers.apply(tail.contents()), tasks, random, onBatchWritten);
+                new StoredReplica(tail, log, cache, readers.apply(tail.contents()), tasks, random, onBatchWritten, unflushed);
         registry.add(tail.contents());
         replicas.put(tail.contents().journal(), replica);
         return replica;
@@ -116,11 +124,16 @@ public final class StoredReplicas {
     /** Takes note of the log's latest flush, and returns the replicas whose flushed end rose. */
     public List<ReplicaContents> noteFlush() {
         List<ReplicaContents> risen = new ArrayList<>();
-        for (StoredReplica replica : replicas.values()) {
+        for (var waiting = unflushed.iterator(); waiting.hasNext(); ) {
+            StoredReplica replica = waiting.next();
             if (replica.noteFlush()) {
                 risen.add(replica.tail().contents());
             }
+            if (replica.flushedEnd() == replica.end()) {
+                waiting.remove();
+            }
         }
+        risen.sort(BY_JOURNAL);
         return risen;
     }
 
