@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quire.model.OffsetRange;
 import quire.model.entry.BatchBody;
 import quire.model.entry.BatchBytes;
+import quire.model.entry.BatchGoneException;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
 import quire.storage.Replica;
@@ -53,7 +54,11 @@ final class WatchedStore implements Store {
 
     private void destroyFlushedBodies() {
         while (unflushed.peek() instanceof Released next && next.logEnd() <= store.flushedBytes()) {
-            destroy(unflushed.remove().body());
+            try {
+                destroy(unflushed.remove().body());
+            } catch (BatchGoneException _) {
+                // The cache came round first.
+            }
         }
     }
 
