@@ -8,7 +8,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchView;
+import quire.model.entry.CommittedBatch;
 import quire.storage.disk.Disk;
 import quire.storage.index.IndexEntry;
 import quire.storage.runtime.StoreCounters;
@@ -16,6 +18,10 @@ import quire.storage.runtime.StoreCounters;
 /** Fetches and verifies the records that index entries point to, with one read for each stretch of neighbours. */
 public final class RecordReader {
     private static final int MAX_READ_BYTES = 256 << 10;
+
+    /** Holds the record of a batch of the usual largest size. Only the few threads that read old batches get one. */
+    private static final ThreadLocal<ByteBuffer> SCRATCH = ThreadLocal.withInitial(
+            () -> ByteBuffer.allocate(LogRecord.BATCH_HEADER_BYTES + BatchBytes.USUAL_MAX_BYTES));
 
     private final Disk disk;
     private final DataFiles files;
@@ -48,6 +54,13 @@ public final class RecordReader {
         return records;
     }
 
+    /** The batches of the records that {@link #read} would give, which are all that it allocates. */
+    public List<@Nullable CommittedBatch> readBatches(List<IndexEntry> entries) throws IOException {
+        List<@Nullable CommittedBatch> batches = new ArrayList<>(entries.size());
+        visit(entries, SCRATCH.get(), true, (_, record) -> batches.add(record == null ? null : record.batch()));
+        return batches;
+    }
+
     /** Tells the disk of these records in the order of their addresses, so that it fetches them side by side. */
     public void announce(List<IndexEntry> entries) {
         List<IndexEntry> sorted = entries.stream()
@@ -72,7 +85,7 @@ public final class RecordReader {
     public int visitAnnounced(List<IndexEntry> entries, ByteBuffer scratch, Consumer<BatchView> visitor) {
         int[] visited = {0};
         try {
-            visit(entries, scratch, (entry, record) -> {
+            visit(entries, scratch, false, (entry, record) -> {
                 if (record != null) {
                     visited[0]++;
                     visitor.accept(new BatchView(
@@ -86,8 +99,13 @@ public final class RecordReader {
         return visited[0];
     }
 
-    /** Reads through the one buffer, so that only a record which is larger makes garbage. It announces nothing, so the system may read ahead. */
+    /** For records whose neighbours will be read soon too. It announces nothing, so the system may read ahead. */
     public void visit(List<IndexEntry> entries, ByteBuffer scratch, Visitor visitor) throws IOException {
+        visit(entries, scratch, false, visitor);
+    }
+
+    /** Reads through the one buffer, so that only a record which is larger makes garbage. */
+    private void visit(List<IndexEntry> entries, ByteBuffer scratch, boolean announces, Visitor visitor) throws IOException {
         List<@Nullable LogRecord> records = new ArrayList<>();
         for (int visited = 0; visited < entries.size(); ) {
             List<IndexEntry> stretch = stretchAt(entries, visited, Math.min(MAX_READ_BYTES, scratch.limit()));
@@ -96,7 +114,7 @@ public final class RecordReader {
             read(
                     stretch,
                     length <= scratch.limit() ? scratch.slice(0, length) : ByteBuffer.allocate(length),
-                    false,
+                    announces,
                     records);
             for (LogRecord record : records) {
                 if (!visitor.visit(entries.get(visited++), record)) {

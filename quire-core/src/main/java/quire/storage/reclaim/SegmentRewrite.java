@@ -69,7 +69,7 @@ public final class SegmentRewrite {
         this.records = records;
         this.output = output;
         this.stepBytes = stepBytes;
-        this.scratch = ByteBuffer.allocate(stepBytes / 4);
+        this.scratch = ByteBuffer.allocate(stepBytes / 16);
         List<IndexCursor> tables = new ArrayList<>();
         for (FileUsage input : inputs) {
             tables.add(contents.open(input.file).filter(isRetained));

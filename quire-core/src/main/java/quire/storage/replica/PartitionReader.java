@@ -136,10 +136,10 @@ public final class PartitionReader {
         } catch (Missing missing) {
             hole = missing;
         }
-        List<@Nullable LogRecord> found = records.read(entries);
+        List<@Nullable CommittedBatch> found = records.readBatches(entries);
         for (int i = 0; i < found.size(); i++) {
-            LogRecord record = found.get(i);
-            if (record == null) {
+            CommittedBatch batch = found.get(i);
+            if (batch == null) {
                 int last = i;
                 while (last + 1 < found.size() && found.get(last + 1) == null) {
                     last++;
@@ -147,7 +147,7 @@ public final class PartitionReader {
                 throw missing(
                         retained, entries.get(i).baseOffset(), entries.get(last).endOffset());
             }
-            batches.add(record.batch());
+            batches.add(batch);
         }
         if (hole != null) {
             throw hole;
