@@ -201,7 +201,8 @@ public final class CheckpointWriter {
                 if (bytes >= enoughBytes && state.partitionCount() > 0) {
                     return false;
                 }
-                var encoded = new Encoded(state, state.position(), takeChanges(contents), hold(state.encode(emptyWriter())));
+                var encoded =
+                        new Encoded(state, state.position(), takeChanges(contents), hold(state.encode(emptyWriter())));
                 encodedAhead.put(contents.key(), encoded);
                 bytes += encoded.whole.capacity();
             }

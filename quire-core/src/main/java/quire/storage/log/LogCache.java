@@ -73,7 +73,8 @@ public final class LogCache implements BatchBody.Cache {
                 // Its earlier place may be unfilled now, and gone by the next flush.
                 fillBefore(endAddress);
                 body.moveTo(this, endAddress, bytes -> append(bytes, flushedAddress));
-            } else if (reserve(body.length(), flushedAddress) - flushedAddress < MOST_CHUNKS_LEFT_TO_FLUSHER << chunkShift) {
+            } else if (reserve(body.length(), flushedAddress) - flushedAddress
+                    < MOST_CHUNKS_LEFT_TO_FLUSHER << chunkShift) {
                 unfilled.add(resident);
             } else {
                 fill(resident);

@@ -105,7 +105,8 @@ public final class RecordReader {
     }
 
     /** Reads through the one buffer, so that only a record which is larger makes garbage. */
-    private void visit(List<IndexEntry> entries, ByteBuffer scratch, boolean announces, Visitor visitor) throws IOException {
+    private void visit(List<IndexEntry> entries, ByteBuffer scratch, boolean announces, Visitor visitor)
+            throws IOException {
         List<@Nullable LogRecord> records = new ArrayList<>();
         for (int visited = 0; visited < entries.size(); ) {
             List<IndexEntry> stretch = stretchAt(entries, visited, Math.min(MAX_READ_BYTES, scratch.limit()));

@@ -223,13 +223,7 @@ final class StoreAssembler {
         SegmentRewrite.Factory rewrites = inputs -> {
             var output = new RewriteOutput(disk, files, contents, index, counters, config, log.identity(), random);
             return new SegmentRewrite(
-                    inputs,
-                    contents,
-                    registry::isRetained,
-                    records,
-                    this::recordServedFor,
-                    output,
-                    config.stepBytes());
+                    inputs, contents, registry::isRetained, records, this::recordServedFor, output, config.stepBytes());
         };
         var retirer = new FileRetirer(files, contents, marks, retired, index, disk, config);
         var kept = new KeptFiles(contents, marks, registry::isLive, records, this::recordServedFor);

@@ -159,9 +159,10 @@ public final class JournalTail {
         addresses[slot] = address;
         lengths[slot] = length;
         epochs[slot] = entry.epoch();
-        bodyChecksums[slot] = entry.payload() instanceof Payload.Batch held && held.bytes().body() instanceof BatchBody body
-                ? body.checksum()
-                : NO_BODY;
+        bodyChecksums[slot] =
+                entry.payload() instanceof Payload.Batch held && held.bytes().body() instanceof BatchBody body
+                        ? body.checksum()
+                        : NO_BODY;
         uncommitted[slot] = new Uncommitted(entry, batch);
         if (batch != null) {
             uncommittedBytes.addTo(batch.partitionId(), batch.sizeBytes());

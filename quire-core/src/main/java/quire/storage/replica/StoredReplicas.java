@@ -69,8 +69,8 @@ public final class StoredReplicas {
     }
 
     public StoredReplica adopt(JournalTail tail) {
-        StoredReplica replica =
-                new StoredReplica(tail, log, cache, readers.apply(tail.contents()), tasks, random, onBatchWritten, unflushed);
+        StoredReplica replica = new StoredReplica(
+                tail, log, cache, readers.apply(tail.contents()), tasks, random, onBatchWritten, unflushed);
         registry.add(tail.contents());
         replicas.put(tail.contents().journal(), replica);
         return replica;

@@ -75,7 +75,8 @@ class CachedBodiesTest {
             for (int i = 0; i < 5_000; i++) {
                 long address = cache.endAddress();
                 Appended one = reserve(CHUNK_BYTES, address);
-                var flushed = CompletableFuture.supplyAsync(() -> cache.unflushed(address, address + CHUNK_BYTES), others);
+                var flushed =
+                        CompletableFuture.supplyAsync(() -> cache.unflushed(address, address + CHUNK_BYTES), others);
                 var sent = CompletableFuture.supplyAsync(one.batch::array, others);
                 for (int spins = random.nextInt(2_000); spins > 0; spins--) {
                     Thread.onSpinWait();

@@ -30,8 +30,9 @@ class BatchesOffTheHeapTest {
     private final Workload workload = new Workload(1);
     private final ModelledJournal journal = workload.journals.getFirst();
     private final Replica replica = journal.replica();
-    private final byte[] original =
-            ((Payload.Batch) journal.history().batch(0, 3000, workload.random)).bytes().array();
+    private final byte[] original = ((Payload.Batch) journal.history().batch(0, 3000, workload.random))
+            .bytes()
+            .array();
     private final BatchBytes lent = BatchBytes.from(ByteBuffer.wrap(original), ALWAYS);
 
     BatchesOffTheHeapTest() throws IOException {}
