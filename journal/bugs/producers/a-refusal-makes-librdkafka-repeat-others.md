@@ -26,3 +26,8 @@ The client could fix it, by settling each unanswered batch under its old number 
 
 **Test.** `SequencerTest.anUnansweredBatchThatComesAgainUnderANewEpoch…` is expected to fail. It passes under the old epoch.
 `aNewEpochStartsAtZeroAndFencesTheOldOne` requires the opposite verdict for the same two batches.
+
+## A timeout does it too
+
+In one recorded run on starved cores, idempotent librdkafka 2.0.2 got almost nothing through for 300 s, its `message.timeout.ms`. As the oldest messages timed out, it raised its epoch and sent the rest again.
+One batch was stored three times, under epochs 3, 14 and 29, each from sequence 0. It wasn't tried on Kafka.
