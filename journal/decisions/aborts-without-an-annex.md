@@ -34,3 +34,22 @@ of 2,000 offsets, among 2,000 short aborts, scans 4 batches. The bad case is a p
 
 - The first gate refused its held writes when the leadership ended. But an outgoing leader goes on queueing writes for 300 ms, and those were never answered. Two of the first 700 or so schedules with transactions showed it.
 - The simulator's aged ids at first had no tenant's stamp, so the coordinator replaced them, and no epoch ever ran out. All schedules passed. Only the count of situations showed it.
+
+## The rules in 0.4.0
+
+| Entry | Effect |
+|---|---|
+| `BeginTransaction` | Opens the transaction. The lowest first offset of those that are open is the partition's **stable offset** |
+| `AbortTransaction` | Says that the markers which follow are aborts, since a restart replays only their headers |
+| `NoteGaps` | Comes before the first abort after a loss or a restore. Aborts that span its gap then stay listed |
+| `NoteCommit` | Comes before the marker of a commit that began in an earlier piece. A hole between the two then can't hide it |
+| A **marker**, which is Kafka's control batch of 78 bytes | Closes it, and lists it if it was aborted. It passes quotas, suspension and full disks, and has no timestamp |
+
+A row lists up to 1,024 aborts (`AbortIndex`), or 32 once its journal lists 131,072. A full list keeps its newest quarter and its longest quarter. Of the rest it keeps only their range of offsets, and the greatest length.
+For a read in that range, the node scans ahead for the markers, no further than that length (`AbortScan`). The scan is kept for the next read, so such a backlog is read twice, at its tenant's pace.
+One that takes over a second fails that fetch, and goes on at the next. Compaction waits for its scans. [The journal](aborts-without-an-annex.md) compares the other designs.
+
+| After | Rule |
+|---|---|
+| Restore, accepted loss | A row is never older than its messages, so no aborted one shows. What it has open is aborted, unless the coordinator remembers a commit. A transaction that is open across the gap takes no batch until its coordinator vouches for it. A scan takes one that is undecided at the gap for aborted only if aborts there were unlisted before the gap was noted |
+| Accepted damage | A listed abort gets its marker back (`LostMarkers`). A `Placeholder` tells a scan whether the transactions that reach it have all committed, or may have been aborted there. A `read_committed` reply ends at the second kind. Unless all have committed, those that are under way there are set aside first (`UndecidedBatches`) |

@@ -48,3 +48,8 @@ Lag can't be had from Kafka's offsets any more, and tenants can't use the operat
 - Damage in the only copy still gives up what lies before it in that one piece, since a piece is contiguous. It is set aside, and earlier pieces now stay.
 - A partition has 127 ids for pieces. Moves leave eight of them to jumps; after that, writes wait for an old piece to expire.
 - A journal that goes back unnoticed uses offsets again before anybody accepts anything. `quire node --restored` prevents that.
+
+## The rules in 0.4.0
+
+A move whose source has a loss before the handoff jumps at once. A read in a gap gets the next batch. The partition's end leaves out a gap that no message follows, and its start
+stays before a gap until a message after it goes. Moves leave eight of a partition's 127 ids for jumps. Beyond those, a jump passes over the ids of retained pieces, and begins an audit to hand over across that step. A partition that retains a piece for every id takes no writes until an old piece expires.

@@ -49,3 +49,9 @@ If every in-sync disk is rolled back in place, emptied or declared lost, within 
 
 `OldDisksTest.aFullDiskDoesNotKeepItOut…` had passed by a race: the node had to hear a controller within 100 ms, before another program took the last of the least reserve. Starting it a second later failed on the old election too.
 It now writes enough for a reserve of 16 pieces, and still fails if the tail may not use the reserve.
+
+## The rules in 0.4.0
+
+A single intact disk waits for every replica, and one that was started with `--restored` doesn't count as intact. Folders that are all known to be copies from a crash (`FolderOrigin`) wait for an operator. The election takes no log
+below the journal's **floor**, the committed position that leaders report and the controller records every few seconds while it
+rises (`ReportedFloors`). Only the journal's replicas are told of a new floor, and those of journal 0, whose leader backs up the catalog (`CommitBroadcast`). The journal waits for an operator if no member reaches that, or if the third replica has committed more than they hold. It also stops if a replica that returns later proves as much (`LogDivergence`).

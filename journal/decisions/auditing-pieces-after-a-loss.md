@@ -45,3 +45,39 @@ under way. A report follows an entry that the leader commits for the purpose, so
 `LostPiecesTest` and `LostRoutesTest` have a story for each outcome. `RandomLossesTest` sends any of three journals and the metadata back
 to random times, three times in a row, and passed 1,000 seeds. Of eleven deliberate breakages, two went unnoticed at first, and have stories
 now. Writing one of them showed that an audit could end while only a journal's leader knew of a seal that was still to be made.
+
+## The rules in 0.4.0
+
+| What the audit finds | What is done |
+|---|---|
+| The open piece is shorter | Nothing. It jumps, as a partition that never moved would. |
+| An earlier piece has lost its seal | Its journal seals it again. |
+| The route's piece is missing, and the one before is there | It is continued again, as in any move. |
+| Both are missing | The highest piece that survives hands over, with its producers. If there is none, all before the jump is a gap. |
+| A listed piece is missing, ends sooner than the list says, or starts later | What it lacks is recorded as a gap. |
+| A listed piece has gone on with other messages | It becomes a gap, and its journal [sets it aside](../../docs/runbooks/set-aside-messages.md) before it drops it. |
+| A piece that nothing lists, such as one whose drop was lost | It is set aside, and dropped. |
+| After lost metadata, a piece beyond the route | The highest piece gives the route, if its history has all the messages. Otherwise the partition has [forked](../../docs/internals/accepted-loss.md#forks). |
+| The route's piece is sealed | It is continued in its own journal. |
+
+Until a hole has been recorded, reads of it fail with a retriable error. The epoch that clients see never falls: if a recovered route would give a
+lower one than the stale route did, the same commit raises its journal's epoch.
+
+Old copies of the controllers can go on with a partition that had moved elsewhere. Nothing in a piece says which metadata it was written under, so the audit never chooses between histories.
+A **history** is a last piece, and the pieces that it lists (`Histories`). A piece belongs to it only if it is no longer than its row says, and if either the row retains all its messages, or it was sealed at just the row's end.
+
+After lost metadata, a partition is repaired as above only if its highest piece's history has every message that any journal holds of it. Otherwise:
+
+1. The active controller publishes a `Fork`, with each history as a side, and the pieces that keeping it gives up. The audit can't end, so nothing is served.
+2. An operator [keeps a side](../../docs/runbooks/lost-metadata.md#if-a-partition-has-forked). The choice consists of the pieces that were shown, and no other messages go.
+3. Unless the route names that side's last piece, it goes beyond all pieces, since a route never goes back and no journal drops the piece that one names.
+4. The other pieces are set aside and dropped. The partition then has one history, and is repaired as usual.
+
+A restore asks nothing: its backups are of one history, and it states its own losses.
+Neither the fork nor the choice is in the metadata, so the next controller asks again about whatever is left. While routes are in doubt no partition is cleaned, and no journal frees a piece on another's word, since that list may be another history's.
+
+### Noticing a lost route
+
+A move changes no journal's epoch and makes no topic, so a lost route would leave nothing in the stores for the controller
+to notice. Leaders therefore write the name of their metadata's state before each seal and continuation (`MetadataSeen`), and a node
+that starts tells the controller the latest that it holds.

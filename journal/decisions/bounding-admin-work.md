@@ -31,3 +31,12 @@ deletion, so a stream of deletions kept all names waiting. It is now tracked nam
 | Changes of controller | none |
 
 We didn't find what delayed that one creation. Without the other traffic, the slowest in two more runs took 81 and 299 ms.
+
+## The rules in 0.4.0
+
+**Changes to topics** take turns by tenant, on each node and at the controller. A tenant may ask for 2,000 at once, or twice its
+`partitions` quota if that is more, up to 200,000. A larger call is refused whole with `POLICY_VIOLATION`, and one that finds too
+many still waiting with `THROTTLING_QUOTA_EXCEEDED`. A tenant that has such a quota earns those changes back over ten seconds, and
+beyond that its calls are answered more slowly. A change to a topic with hundreds of partitions counts as several. An
+operator's call about several tenants' topics takes one turn, and may hold 200,000 changes if the request itself is within the
+[limits on requests](../../docs/internals/isolation.md#what-a-request-costs).

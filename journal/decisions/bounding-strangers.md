@@ -51,3 +51,47 @@ The port took 30,000 silent connections a second, but only 6,000 with a hello. W
 accepting loop was the cause, and moved it to the workers. Then we also accepted 256 connections in a turn instead of 16.
 Neither changed the rate (5,800 and 5,900 a second, against 6,500), so both were taken out. The worst login of a handful was
 1.8 and 1.1 s with them, which is too few to judge by. The cause is not known.
+
+## The rules in 0.4.0
+
+| port | before it knows the caller, besides [the limits on strangers](../../docs/internals/isolation.md#strangers) | afterwards |
+|---|---|---|
+| clients | eight requests of 1 KiB; only ApiVersions and SASL | a frame limit for each API, the limits and shares above, at most 128 MiB of decompression for a batch, and deadlines for silence and for unread replies |
+| nodes | a greeting of 1 KiB | checksummed frames; every length is checked against what has come |
+| controllers | a frame's header | 10 s of silence; one request at a time; bodies are allocated as they arrive |
+| HTTP | one request, with a body of 64 KiB; whatever follows it is dropped | 60 s in all; of 256 connections, the oldest gives way |
+
+`RequestCostTest` generates crowded lists for every API, served or not, crowded subscriptions and assignments, and fetches of old pieces.
+It bounds the CPU time and the memory that each takes.
+
+`bin/fuzz` runs Jazzer on the client protocol, the peer protocol and the disk formats. `bin/test` replays its findings.
+
+### Strangers
+
+A connection is a stranger's until it has logged in or shown a node's certificate. All four ports bound strangers in the same way.
+
+- **Time and size.** A stranger has 10 s. Its TLS hello may take 16 KiB, and all that it sends 64 KiB (96 KiB over HTTP), in
+  at most 512 pieces.
+- **Places.** The client port holds up to 2,048 connections that have yet to send a hello, and as many that are logging in.
+  Each other port holds a quarter of that. There are fewer where the heap is under 512 MiB or the limit on open files is under
+  32,768, so that strangers hold under a quarter of that limit, if it is 2,048 or more. Half the places are first come, first
+  served. In the other half a newcomer displaces the oldest connection of the address that holds most.
+- **Borrowed places.** On the client port, a hello of up to 4 KiB that waits for its turn can't be displaced. Up to 16,384 may wait so: one for each
+  128 KiB of heap, on at most half of the open files that clients leave unused.
+- **Fair shares.** Addresses that have logged in on that port before, new addresses, and addresses that have only failed
+  each get an equal share of the places and of the threads that do handshakes. Within a share, addresses take turns. A hello from an
+  address that has only failed waits for its turn before any TLS work is done for it, and in a crowd so does a new address's.
+  The latest new address goes first, and while any waits, those that have only failed take an eighth of their turns.
+- **Threads.** Each port accepts connections and does their handshakes on threads of its own. With BoringSSL the accepting thread does
+  the arithmetic, in the same turns. A stranger never reaches the engine through the peer port,
+  and all health checks together ask the engine at most 50 times a second.
+
+TLS itself is bounded after a login too. Renegotiation is refused. A connection is closed if it sends more than 16 records
+without data at once, such as key updates, or more than one every 10 s after that. It is also closed if its records go on
+averaging under 7 bytes. A tenant's records of under 100 bytes count against its `requests` quota. While they take much of
+an event loop's time, that tenant's connections take turns at being read.
+
+Two things remain. Clients that share an address with a stranger share its turns and places, so run nodes where they see
+clients' own addresses. And the kernel's queue of connections that wait to be accepted is not fair. A flood with more connections
+than there are places keeps the rest in that queue, and honest clients wait behind them. One from a new address may also lose its place,
+and have to try again. The queue holds 16,384, on up to four sockets if `net.core.somaxconn` is lower. [The journal](bounding-strangers.md) has measurements.

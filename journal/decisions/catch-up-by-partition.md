@@ -49,3 +49,8 @@ replica's link is no faster, so once it streams it stays the same distance behin
 for minutes, which also holds up a rolling restart. Now, after 5 s within half a second of the commits and with its link full, commits
 wait for it: one pause of up to half a second, in a journal whose writers are queueing anyway. We didn't shrink the journal's window
 instead, because a follower that can never keep up would then throttle it for good; joining reuses the back-off for those that relapse.
+
+## Rejoining over a full link
+
+A follower can't gain while producers offer more than its leader's link carries. After 3 s of that, the journals that it is missing from append only half of what it flushes, until it has joined (`RejoinPace`).
+Small writes still pass. If the follower then gets under a quarter of what those journals carried, its own link is the narrow one, and they try again for only 3 s a minute.

@@ -32,3 +32,12 @@ Among five, a start can pass the gate without asking the holder, so there are no
 - Ratis renames an empty file over its term when the write fails, and has no hook there. A voter now marks each term in a file that is written in place,
   before it says anything in that term. That costs one more flush for each term.
 - Each command says how much was committed when it was proposed. A hole is damage only if a whole entry behind it shows that the missing one was committed.
+
+## The rules in 0.4.0
+
+Controllers catch up before they vote, too (`quorum.gate.VoteGate`). An election is given up after 0.7 to 1 s. On slow disks it gets the time of four flushes more, up to 7 s (`ElectionTimeout`).
+Each generation of them, a **roster**, is a Raft group whose members never change. Its last command names the next, which begins with a snapshot
+(`quorum.roster.Seating`). `VoterKeeper` replaces a voter that stays down, and spreads them over racks.
+A node on an empty disk exchanges only greetings until its voter, or most of its seeds, count for one cluster (`peer.ClusterDiscovery`). An empty seed counts for a cluster that
+misses it, once a seed or a controller of that cluster has answered. Until a node is registered, it asks its seeds each second who the controllers are, and where.
+A voter that is silent at its roster's address is sought where it has called from (`quorum.roster.MovedVoters`).

@@ -53,3 +53,29 @@ waited 2.6 s at the median of four moves, and 313 ms with `maxWaitTimeInMs: 500`
 
 With `acks=0`, each move to another node lost about 8 messages of 1,000 a second. The old leader can only close the connection, as
 Kafka's does. Forwarding them to the new leader would not save those still on their way when it closes, and would reorder the rest.
+
+## The rules in 0.4.0
+
+Writes that arrive during a move wait instead of being refused (`WriteDispatcher`). A's node holds them until B's leader has
+asked for the handoff, and then sends the client on with a hint. B's node holds them until the new piece is open. If one node
+leads both journals, no write is refused at all. If a move between nodes is stuck, its writes are refused after 2.3 s, and from then on at once.
+
+A new leader accepts any sequence number from a producer that it may have forgotten, or that may come from an earlier topic of the same name.
+But it does so only when that producer [sends the batch again](../../docs/internals/producers.md), since the old leader may hold the one before.
+For the same reason, it has librdkafka send its first batch again if that isn't idempotent (`RetryGate`). So does a leader that has just taken the journal over from a running node.
+The retry counts only once the old leader says that it has answered the topic's librdkafka producers (`OldLeaders`). The new one waits up to 6 s for that, or 3 s if that node is demoted, and always 3 s if it was slow.
+
+### What clients see
+
+A move looks like a change of leader, with an epoch one higher. [clients.md](../../docs/use/clients.md#when-a-partition-moves) has the stalls.
+
+- **The old leader** answers parked fetches with `NOT_LEADER_OR_FOLLOWER` and a hint. A fetch session that no longer names the
+  partition, because it has nothing new to say of it, is told too.
+- **The new leader** may be asked before it has the handoff. Fetches and look-ups then wait for up to 300 ms, and so does one that
+  carries an epoch which the node has yet to hear of. After that they get a retriable error. They are never told "out of range".
+- **A consumer that already fetches other partitions there** first asks where its last epoch ended. The fetch that follows that
+  question is answered at once, so that the partition needn't wait for a long poll to end before it can be added.
+- **If one node leads both journals**, producers notice nothing, and neither do consumers that send no epoch. The others get
+  `FENCED_LEADER_EPOCH` once, with a hint that names the same node. Fetches and look-ups wait for such a move even if they wouldn't wait for messages,
+  and are refused only if it is stuck for 2.5 s.
+- `DescribeLogDirs` gives the size of all the pieces together, at the leader. It waits up to 300 ms for a partition that is arriving, and then leaves it out.

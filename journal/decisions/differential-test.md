@@ -92,3 +92,21 @@ first made the test wait and listed the difference. A reviewer pointed out that 
 wait would hide other stale answers. So the wait is gone, and the answer is checked against the catalog.
 
 At c16482c, six runs of ten minutes side by side (seeds from 3000, 3100 and so on) sent over 600,000 requests, and found no difference.
+
+## The method in 0.4.0
+
+`bin/differential` sends the same random requests to Apache Kafka 4.4 and to three Quire nodes, in every version that
+Quire advertises, pipelined and not, with restarts between them. It compares every answer, and at the end all topics,
+settings, messages, groups and offsets. Ids, nodes and epochs are compared by what they mean. Each round ends with random transactions in both protocols, one request at a time. `bin/test` runs one round
+without logins, and one as tenants with [short names](../../docs/use/names.md).
+Quire's partitions [move](../../docs/internals/moving-partitions.md) between the requests, while Kafka's stay, so most reads cross several pieces.
+
+```sh
+bin/differential --seed 100 --duration 1h   # prints each difference as a short sequence of requests
+bin/differential --as-tenants               # each sequence is a tenant, and all use the same short names
+bin/differential --replay FILE              # plays such a sequence again
+```
+
+Kafka runs as one node, so the test doesn't compare what a node says about a partition or group that it doesn't lead. Nor
+does it log in to Kafka, wait for anything to expire, subscribe by pattern, or compare the words of error messages. A fetch may
+return fewer batches than Kafka's, but the first partition that has any always gets one, unless the node has had no memory to read it into for a second or more. It then gets a retriable error, or for kafkajs no messages.

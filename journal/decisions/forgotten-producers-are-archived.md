@@ -42,3 +42,27 @@ deleted batch could time out instead of being confirmed.
 - Old stretches are read only for a batch that is as old as they are, or for kafkajs. So another client that stamps its retries afresh isn't recognised after a day, or after 15 minutes if its stretch has over 4,096 rows. No such client is known. Reading them for everybody would have each
   producer that returns to a partition wait for all its archive.
 - An accepted loss may take rows with it.
+
+## The rules in 0.4.0
+
+A journal forgets a producer's place in a partition after a day without a write, or sooner if it has more producers than
+its share of its replicas' smallest heap allows, which is about 12,000 for each GiB, up to 750,000. A tenant that fills the table pushes out only its own
+producers. Those of a tenant that holds less than a quarter of it go only if no tenant holds more, and then the ones that
+have been silent for 15 minutes go first. If even that is not enough, the tenants that hold most give up their oldest, so
+that every tenant keeps at least an equal share.
+
+Being forgotten costs a producer time. If its row has expired too, it may go on from any sequence, as may one that is older than a topic which reuses a deleted topic's
+name, but its first batch is refused once, retriably, so that none overtakes an earlier one. (kafkajs is [spared that](../bugs/producers/delivered-but-never-stored.md) in a request for several partitions.) A journal
+[archives a producer's row on disk](forgotten-producers-are-archived.md) before it forgets it, and keeps that for a day after its last write, and for as long as any of its messages in the partition is retained. The leader
+looks the row up, so the producer's retries are still recognised, and it can't skip a batch. If the partition has moved since, and no replica of the earlier journal can be read, the producer waits. If its row is damaged on every replica, it waits [for an operator](../../docs/runbooks/journal-waits.md).
+
+After an accepted loss, a producer may likewise [leave one gap](../bugs/recovery/a-loss-ends-librdkafkas-producer.md) in each partition that may have lost its batches, once it has been refused and has gone back.
+Such a partition can't tell a new producer from one whose batches were all lost, so from then on it lets either start at any sequence in that way.
+
+A backup has only the rows of batches that it saves with them, and an operator can give up a damaged archive. A producer whose row may be gone in either way is [refused for good](../../docs/use/clients.md#producers-after-a-restore), unless
+its client keeps timestamps and its batch begins above all that the missing rows covered (`Sequencer.mayBeStored`). A restored piece keeps that timestamp, and hands it on, until its restored messages are gone and a day has passed.
+
+Short of an accepted loss, a retry that keeps its epoch and sequence numbers is a duplicate only if its producer has been forgotten, the retry is over a day late, and all that producer's messages in the partition have been deleted. [No bounded store closes this](../bugs/producers/a-live-producer-forgotten.md).
+After an error, [kafkajs](../../docs/reference/known-issues.md#idempotent-kafkajs-can-store-messages-twice) and [librdkafka](../../docs/reference/known-issues.md#idempotent-librdkafka-can-store-messages-twice) can send stored messages under new ones, which no node can tell from new messages.
+
+[The journal](producers-that-start-anywhere.md) tells who counts as forgotten.

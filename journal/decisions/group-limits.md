@@ -73,3 +73,30 @@ coordinator's thread takes 4 to 13% more CPU for the same commits. In one run of
 commits fell seconds behind while the earlier release's did not. That is not explained. The benchmark sends many groups' reads
 and commits down each connection, where they now wait for each other, and a later run against the code from just before this
 change showed no difference (p99 85 ms against 124).
+
+## The rules in 0.4.0
+
+**Memory.** A node estimates the heap that each group takes, and charges it to the group's tenant. An offset counts as about
+280 bytes plus twice its metadata. A member counts from the moment that it is given an id. A request that adds nothing is
+never refused, so a tenant at its quota can go on committing, and can delete groups. Groups that exceed a quota, as after it
+is lowered, are loaded all the same, and their members can rebalance until the tenant has twice its `group-bytes`.
+
+Whatever the quotas are, groups get at most three tenths of a node's heap, and one tenant can grow to half of that. The
+last quarter is kept for small tenants and for failovers. The largest tenants are refused first, with
+`COORDINATOR_LOAD_IN_PROGRESS`, which clients retry. If a node takes over more than fits, it
+[defers the largest groups](../../docs/runbooks/groups-dont-fit.md) and serves the others. If it can't even index a shard, it leaves out that
+shard's largest tenants, and logs their names. Their groups there, and listings that would include them, are refused until there is room.
+
+**Time.** Tenants take equal turns on the coordinator's thread, and their members' timeouts run in those turns too. A
+large commit is applied in pieces, and a tenant's turn is skipped while 128 KiB of its groups' writes await their commit.
+A tenant that has a `bytes-in` quota also gets at most a third of the thread, and its groups may write 4 MiB a second on
+each node, or an eighth of that quota if that is more. Eight bytes of replies about its groups count as one written.
+Commits and heartbeats wait for their turn however many are ahead, within their tenant's share of the request memory.
+
+A `classic` member's subscription and assignment may be any bytes, and are passed on as they are. The coordinator parses them in full
+only when such a member joins a `consumer` group, or its group is upgraded to one. That request is refused if they are malformed, or name
+a topic that isn't the caller's. Kafka's tables of their topics are [given a secret hash](../bugs/security/names-that-held-the-coordinator.md), so the time goes by
+the number of names, whatever they are: about 0.1 s for the 1 MiB that such a step may read.
+
+A pattern is measured before it is compiled, and a tenant's is matched only against its own topics. Matching runs beside
+the coordinator, where tenants take turns on half a core.

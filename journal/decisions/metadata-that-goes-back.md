@@ -48,3 +48,19 @@ and recovering topics from them is not built.
 If old controllers run unnoticed, a journal can use an epoch in both histories, and its logs can't be compared. The era names
 the journals that were running at that moment without the returning node, which then copies them afresh. One that went on
 earlier, and is not running when the loss is accepted, is not named.
+
+## The rules in 0.4.0
+
+Epochs can't show whether a shorter log is old or of another history. So every node that reports a log stays a replica, even beyond three (`UnverifiedElection`), and the new leader compares each.
+One that has diverged halts the journal (`LogDivergence`). The others join the in-sync set, and then those that are too many are dropped (`MoveFinisher`).
+
+Journals that only the lost metadata knew get rows again, for as long as any journal is unverified (`ForgottenJournals`). A node's logs show them, and so does the count of journals that precedes each seal (`JournalCount`),
+since a partition reaches an added journal only through a seal in an older one. Such a journal goes on from the longer of two logs, or else waits for an operator.
+It also keeps the longer retentions and the revoked logins that it finds in the nodes' catalogs (`CatalogRescue`).
+What doesn't fit into it is committed first. Nodes that were away are asked before they are registered, until every journal is verified, and after that if their disks show the lost history.
+
+Restored voters use the quorum's terms again, so each command also names the history that it follows (`quorum.ratis.Provenance`). A voter with
+another one sets its files aside and fetches the log afresh. The terms jump at each accepted loss, so that it can't be elected first.
+
+Each node keeps an image of the catalog on its disk (`CatalogCache`), so a restart pulls only the parts that have changed. Tenants and retentions
+that have changed since are flushed beside it at once (`CatalogAmendments`).

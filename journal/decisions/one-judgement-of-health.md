@@ -64,3 +64,46 @@ That memory also replaced the list of heavy partitions that had been tried elsew
 
 Six commits built the judgement and removed the old rules: 3bf1e8c7, 7ec9f8e5, 93a6c8b7, 81a18033, 30d51dbe and 0c65f774. By `git show --numstat`, over `src/main/java` of the core, Kafka, node and command-line modules,
 they add 1,682 lines and delete 1,039, comments and imports included. That is 643 more, so the goal of less health code was missed.
+
+## Fencing in 0.4.0
+
+If most nodes fall silent together, each may be silent three times as long, until 0.6 s after most have answered.
+
+A node that answers, but has gone 4 s without metadata that the controller has, is fenced too, until that reaches it. One that
+only follows is given 10 s.
+
+The fault may be in the controller's own links, since the quorum has another port. So when it misses two nodes, or one for 3 s, it asks the other voters
+whom they reach (`RollCall`), and hands over to one that reaches more. If it can't even ask, it lets the next voter try (`ReachCheck`):
+after 0.8 s if it has just lost every other node, of three or more, and otherwise after 3 s.
+
+## The rules in 0.4.0
+
+Nodes only measure. Each sends a frame of 2 KB, and now and then 10 KB, to the next two running nodes and back, twice a second
+(`NeighbourProbes`). Leaders time all three replicas over the same entries. The results go with each answer to the controller's
+ping (`Vitals`), and `HealthTable` compares them once a second.
+
+- **Far worse** means four times what the others take, plus a margin and the cluster's longest unloaded round trip. The margin is 15 ms for
+  probes and writes, 50 ms for reads, and 200 ms for the age of a flush. It is five times that in a process's first 30 s.
+- **It must last.** A verdict takes four seconds of clear signs, or more of weak ones. `broken_links` takes only the stall itself:
+  2 s without a probe's answer, or 1.2 s without a follower's. So does a flush that hangs.
+- **Shared trouble demotes nobody.** General overload changes no leader, and nor do certificates that expire together.
+- **Nor does a tenant's load.** A node that turns slow under a quarter more load than it carried while well is only
+  saturated. What it sends to consumers counts as load.
+- **A full link is no fault.** A connection is full while bytes wait in it and at least 128 KiB a second get through, by the kernel's count (`SendBacklog`).
+  No silence on it counts, and its leader refuses no write for that. Both its nodes are excused for being slow, unless they carry clearly less than most nodes do, or under a quarter of what they did.
+  A link is also full if the node sends clients a mebibyte a second or more, and both that and its probes meet a queue in the network (`ReplyQueueWatch`).
+  Such traffic can crowd other connections out, so a stall must then last 3.5 s longer, and its leaders wait 8 s before they refuse writes.
+- **Nor is a shortage of CPU.** Each node reports how long its engine has lately waited for a core, and twice that much delay is excused.
+  After a wait of half a second, it may be silent for twice as long in the next 30 s. That doesn't hold in a process's first 30 s.
+- **A frozen process is.** When its ticks are late, a node measures the time for which it could neither run nor wait for a core, as on a host that swaps or stalls (`FreezeMeter`).
+  If that stays above 20%, it is demoted within seconds, whatever its load.
+- **A third of the nodes at most** are demoted, the worst first. A disk that hangs is demoted even beyond that.
+- **A node returns** after 5 s without signs. That doubles with each relapse within a minute, up to 320 s. A restart clears the condition.
+
+The condition is in the node's row, so the next controller knows it.
+
+### What leaders decide themselves
+
+A leader doesn't wait for a verdict to drop a member that alone has held up commits for 1.2 s, or has a full disk. That changes no leader.
+Time in which its links to all its followers are full doesn't count.
+It never resigns for being slow, since overload makes each replica the slowest in turn. It resigns if its own disk alone is full, and once from a journal whose entries it can't apply.

@@ -46,3 +46,17 @@ with metadata as new as the asker's, and no group journal has changed its epoch 
 ## What stays on each node
 
 `connections` guards a node's descriptors, and a client needs one to every node that it uses. The coordinator's time and the cleaner's rate are likewise a node's own.
+
+## The rules in 0.4.0
+
+| | rates | groups, members and their bytes |
+|---|---|---|
+| Tolerance | 10% over a minute or more | 1%, and whatever several nodes admit within the same tenth of a second or so |
+| Each node | Gets what the tenant uses there. Nodes that want more share the rest equally. Shares follow demand within about 2 s. | Counts its own exactly, and what the others last announced. |
+| Traffic between nodes | None while the tenant uses under a tenth of an equal share on each node | None while it holds under half of an equal share on each node, or nothing changes |
+| A node dies | The others take its share. | What it last announced of each journal counts until another node has loaded that journal, however long that takes. Half of a node's equal share is kept free meanwhile, for what it hadn't announced, so a tenant near its quota may be told to retry. None is dropped for a quota. |
+| Nodes are cut off | Each side gets the whole rate. Until a side has found that out, which takes a second for each node tried, its nodes keep their shares, or allow the whole rate if they had none. | What a node last announced goes on counting. A refusal that rests on a silent node is retriable. |
+
+A node that the tenant hasn't used lately lets a second's worth through at once. What that adds up to is repaid afterwards, at no less than half the rate.
+A refusal for a group is final only once the other nodes have confirmed what they hold, so room that a deletion frees can be used at once.
+[The design](quotas-for-the-whole-cluster.md) has the measurements.

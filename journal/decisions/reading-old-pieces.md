@@ -49,3 +49,35 @@ would have held the first fetch for three times as long.
   could have had 512 MiB on its way. Each query now counts as half a MiB at least.
 
 The messages still pass through both nodes' engine threads, which own the sockets between nodes.
+
+## The rules in 0.4.0
+
+- **Any replica may serve a piece**, if it has applied that piece's seal, still retains the offset, and agrees on whether the
+  journal has lost anything. Otherwise it refuses, and the leader asks the next. The leader's own replica comes first.
+- **Memory first.** A consumer of a hot partition is usually a batch behind the seal, and gets that batch from the log's
+  cache. Anything else waits for its tenant's turn at the disk of the node that reads it, like [any backlog](../../docs/internals/storage.md#backlogs).
+- **The leader reads ahead** for a consumer that keeps going, by up to 6 MiB, and by 32 MiB for the whole node. Tenants
+  share that, and what isn't used within a second is thrown away. It is never more than twice what that consumer has been given, which is what the `bytes-out` quota sees.
+- **The bytes travel on the connection for bulk copies**, not on those that writes use. A node waits for at most 24 MiB at a
+  time. One tenant may have 8 MiB of that, and a third is kept for tenants that have nothing under way. Look-ups of forgotten producers have a share of their own.
+  A replica that has had no answer from the bucket for 3 s refuses reads of evicted messages at once, so that they keep no others waiting.
+- **A look-up by time** asks only the pieces whose highest timestamp is high enough. **A look-up by epoch** is answered from the
+  list, unless the epoch ended in the middle of a piece, as at a failover.
+
+**When replicas fail.** A replica that is silent for 300 to 400 ms is passed over, and isn't asked again until it answers. One
+that is running but takes over a second is asked last for the next half minute. If no replica can serve the piece, the
+partition's part of the Fetch, ListOffsets or OffsetForLeaderEpoch reply has `KAFKA_STORAGE_ERROR`, and
+[consumers try again](../../docs/use/clients.md#while-old-messages-are-out-of-reach). The piece is never skipped, because only the open piece
+decides what has been trimmed. The first fetch to meet the outage is held for up to half a second. Later ones get their
+other partitions' messages at once, or wait 100 ms if there are none, so that the client doesn't spin. Writing, and reading the
+open piece, go on. Replicas that all run but whose disks all hang hold a fetch for 10 s, or for 20 s if it was being read ahead for.
+
+**Speed.** `benchmarks/history.py` has one stock Java consumer read a partition of 1 KB messages from its start, in turn from the
+leader's own open piece and from an old piece on other nodes. These are medians in MB/s, from four nodes on one busy machine.
+
+| | the leader's own | an old piece elsewhere | ratio |
+|---|---|---|---|
+| warm page cache | 380 | 368 | 0.97 |
+| cold page cache | 172 | 278 | 1.6 |
+
+The old piece can be the faster because only its reads overlap with the consumer's work.

@@ -33,3 +33,20 @@ second pass: it has no keyed lists, and its session merges repeats.
   partitions for many groups. Only lists that the generated classes keep in a table are modelled.
 
 A deadline inside the parser was considered and not tried: it would not cover the tables of replies.
+
+## The rules in 0.4.0
+
+A request gets `INVALID_REQUEST`, and nothing in it takes effect, in these cases. The reply names only its first few items.
+
+- **It lists too much.** A tenant may list 16,384 items in Produce or Fetch and 131,072 in other requests, or four for each
+  partition of its quota if that is more. Nobody may list over 400,000, and past 800,000 the connection is closed.
+- **It repeats itself.** Naming everything twice is allowed, and a few repeats get the answers that Kafka gives. About 200
+  copies of one key, or different keys that would crowd Kafka's hash tables as badly, are not.
+
+A request for an API or a version that isn't served is never parsed. Its refusal names only its first few items too, and so does
+that of a DeleteTopics with over 128 ids.
+
+A reply is measured before it is encoded. One over a thirty-second of the heap, or a quarter for an operator, is replaced by
+the same error. Fetch replies are cut to fit instead.
+
+An operator's question about topics, offsets or coordinators may take a 24th of the heap, up to 40 MiB, so that it can name them all.

@@ -25,3 +25,14 @@ tenth of a 100 KB limit. A refusal is final only on a count that is about a seco
 
 **The meaning changed.** The tenant above stores 24 MB, so a limit of 11 MB now refuses it with or without the third node. On
 real nodes with a limit of 24.5 MB it wrote before and after the node stopped.
+
+## The rules in 0.4.0
+
+**Stored bytes** are counted by the nodes that take a tenant's writes, from time to time, so a tenant can go over its limit by
+a 64th of it. A write waits for a count if it is the tenant's first on its node, or is more than the last count allowed that node. If writers on several nodes
+compete for the last of the room, the nodes take turns, large batches first, and a write that has waited two seconds gets a retriable error. A journal that can't be reached counts as empty. So the loss of a
+node never refuses a tenant that is within its limit, and the retry of a batch that was stored is acknowledged in any case.
+A tenant that makes room can write again after about a second, or up to eleven if it has tens of thousands of partitions.
+
+**Archives** of [forgotten producers](../../docs/internals/producers.md) are not stored bytes. A tenant has 100 GiB for them, shared evenly by its partitions. Those partitions that have outgrown their
+share take on only about 2,000 idempotent producers a second between them, which the nodes share evenly. Further ones wait, and so do the tenant's writes behind them in that journal, with a retriable error after two seconds.

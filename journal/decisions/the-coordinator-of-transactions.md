@@ -49,3 +49,19 @@ The unit tests passed, because their topics have ids of the old kind. `Transacti
 | The same with `add.partitions.to.txn.retry.backoff.ms=1` | 123 | 68 | 48 |
 
 Most of the gain over Kafka's defaults is its back-off of 20 ms. With 100,011 ids on the coordinator, ten more transactions had committed 1.35 s after it was killed.
+
+## The rules in 0.4.0
+
+| Rule | Why |
+|---|---|
+| A row keeps two unconfirmed decisions, and no third transaction opens | An open transaction can always be aborted, even while a partition of the one before is out of reach |
+| AddPartitionsToTxn waits until the last decision is confirmed | The older protocol's transactions share an epoch, so a leader would add the new batches to the old one |
+| An older client's EndTxn is refused, by closing its connection, if the producer has used a newer one, or has ended a transaction at another coordinator since it last used this one (`EndingConnections`). The second rule spares kafkajs | It may be the late first copy of that request, and would end the next transaction |
+| Epoch 32,767 is only for markers | The transaction of epoch 32,766 ends like any other, and a second entry then gives a new producer id |
+| A row from before an accepted loss is void, and its open transaction is aborted at once | The lost entries may have used its next epochs and serials |
+| While a transaction is open, the journal gets an entry at least every two seconds | If all replicas crash, its time goes back to its last entry, which would renew the timeout |
+
+- A commit writes the offsets, and then tombstones for the pending records. If a failover comes between, the coordinator's next try does both again.
+- A commit or a deletion also writes tombstones for the pending offsets that it has overtaken, so a late decision can't undo it.
+- A shard remembers its latest 256 producers' ends, and refuses an enlistment that may be older than one of them, or than its own loading (`PendingOffsets`).
+- A shard confirms no decision while a deferred group may hold that producer's offsets.

@@ -45,3 +45,26 @@ likely to retry. Such rows now carry their place in the handoff, and a cutoff ca
 and one node was killed halfway. A third of the partitions kept messages for 15 s, a third kept 100,000 bytes, and a third had
 4,000 DeleteRecords between them. No start went back, no message left before 15.0 s, and every start was where DeleteRecords
 had put it. At the end, the expired partitions had one piece each, and the limited ones 100,320 bytes each in four pieces.
+
+## The rules in 0.4.0
+
+1. The open piece's leader works out from the list which pieces go whole (`HistoryTrimBatch`). That needs no other journal.
+2. If the new start lies inside a piece, it asks that piece's leader for the exact batch (`SealedPieceTrimmer`). The question
+   gives an age and a size, because one journal's times mean nothing in another. Tenants take turns at these searches (`TrimSearches`).
+3. It commits the new start in its own journal (`HistoryTrimmer`), once a controller has confirmed that the topic's limits haven't been raised (`LimitCheck`). From
+   here on, clients no longer see the messages.
+4. It tells the old journal, which commits a trim of its own to free the bytes, or drops the piece if nothing is left of it.
+5. It commits that journal's confirmation, which takes a dropped piece off the list.
+
+Until the last step, the list shows that there is something to tell. So it is told again every second, by whichever node then
+leads the open piece, even after further moves. Partitions that are due together share their messages and entries.
+
+If the two leaders are cut off from each other, their messages go by way of a third node from the second try on (`TrimRelay`).
+While an old piece's journal is down, the start can't move to the middle of
+that piece. Messages then stay a little longer, and DeleteRecords to such an offset fails with a retriable error. The start
+can still move past the whole piece, and no other partition is held up. DeleteRecords within the history takes about a fifth
+of a second, since it waits for the node's tick twice.
+
+A piece that was never written to is dropped too, even from the middle of the list, so the numbers in `quire topic describe`
+may have gaps. One whose archive of forgotten producers speaks of retained messages stays until those go. The piece just before the open one stays for as long as any history is retained. Pieces' ids come round after
+127 moves, so a partition also stays where it is while it retains a piece whose id one of the next nine would need.

@@ -17,3 +17,16 @@ heats up whenever it is home now moves at most 14 times in the model's hour. A n
 
 **A cut between two leaders** blocked every trim inside an old piece, and the freeing of its bytes, for as long as it lasted. Any replica could have located the trim. But a follower's clock can be ahead of its journal's, and only the leader can free
 anything. So a question to a silent leader also goes to one of its followers, who passes it on. That needed no new message, because these could always come late or twice.
+
+## The rules in 0.4.0
+
+**Sizes** are those of whole partitions in DescribeLogDirs and for the `stored-bytes` quota, and are
+reported by the open piece's leader. For the quota, the node that counts names one piece of each partition: the open one, or
+in the middle of a move the one that was just sealed. So a move neither counts a partition twice nor hides it. DescribeLogDirs
+waits a moment for a partition that is between two pieces. If its move takes longer, the request is refused, so that the client asks again. A bill
+counts each piece in the journal where it lies, so no move changes it. A journal's size, on the other hand, is what lies in
+that journal, sealed pieces included, and so is the measure by which a nearly full disk chooses whom to refuse.
+
+**Producers** that arrive in a handoff count toward their tenant's share of the journal's table, and keep their ages,
+so they [can't push out a smaller neighbour's](../../docs/internals/producers.md). A sealed piece keeps its own rows for a day.
+Once its partition has moved again, they are the first to go when the table is full. Rows that a piece has [archived](../../docs/internals/producers.md) stay in its journal, for up to a day after the piece itself.

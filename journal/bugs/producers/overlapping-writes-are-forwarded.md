@@ -43,3 +43,12 @@ A new connection's first write to a partition that has just arrived waits about 
 One that refreshes its metadata while its forwarded writes are over 6 s behind.
 
 **Tests.** `OverlappingWriteTest`, `WriteReceiptsTest`, `ForwardedWriteTest.aNodeThatIsDemotedForItsDisk…`.
+
+## The rules in 0.4.0
+
+- **A client that finds the new leader** has its first write to each partition held, until the old leader has answered all that it was sent (`ForwarderWaits`).
+  A connection waits for 2 s at most in any 10, or for 6.5 s if a node has forwarded to the topic in the last minute.
+- **A node that clients should leave** must refuse them. It forwards Java's batches first, and the new leader keeps their offsets for two minutes (`WriteReceipts`), so the retries may come in any order.
+  If the leader changes again before the retry, the batch is stored twice. kafkajs gets no receipts, since its retry may go to another partition.
+- **A round waits** for up to its request's timeout, or a minute, while it crosses a full link or the new leader says that it is at work on it (`FrontEndCalls`).
+  If it fails, or there is no such sign for 3 s, the waiting writes are refused, and the client looks for the leader itself.

@@ -26,7 +26,7 @@ On three nodes with disks of 200 MB, a table of 7,500 keys and 30 MB was cleaned
 
 **Cost.** A table of over 1 MiB has up to 32 pieces where it had one. A pass that keeps copies reads them all twice. `SwapInCopies` has two more fields, from cluster version 3.
 
-**Left.** See the [known issue](../../../docs/reference/known-issues.md#a-table-on-scarce-disks-can-stay-uncleaned). A surplus in another journal counts as live, [since that journal may lose the successors](an-early-pass-relied-on-another-journal.md).
+**Left.** See the [known issue](../../../docs/reference/known-issues.md#a-compacted-topic-can-stay-uncleaned-on-nearly-full-disks). A surplus in another journal counts as live, [since that journal may lose the successors](an-early-pass-relied-on-another-journal.md).
 In the simulator, steps through such a surplus stopped for want of room after a quarter of it.
 
 **Tests.** `ScarceTablesTest`, `RandomScarceTablesTest`, and `CompactionTest.aTableOnScarceDisksIsCleanedThough…`.
