@@ -79,3 +79,20 @@ A move looks like a change of leader, with an epoch one higher. [clients.md](../
   `FENCED_LEADER_EPOCH` once, with a hint that names the same node. Fetches and look-ups wait for such a move even if they wouldn't wait for messages,
   and are refused only if it is stuck for 2.5 s.
 - `DescribeLogDirs` gives the size of all the pieces together, at the leader. It waits up to 300 ms for a partition that is arriving, and then leaves it out.
+
+For other topics, and when an operator moves a partition, a client sees a change of leader, and needs no
+settings. These are the longest waits for an acknowledgement, and from sending a message to reading it, around each move:
+
+| client | write, median and worst | read, median and worst |
+|---|---|---|
+| Java | 23–43 ms, 138 ms | 32–49 ms, 164 ms |
+| Java, with TLS and a login | 34–47 ms, 162 ms | 48–54 ms, 163 ms |
+| librdkafka 2.0 | 340 ms, 357 ms | 710 ms, 1 s |
+| kafkajs | 310 ms, 378 ms | 2.6 s, 4.7 s; or 310 ms and 340 ms with `maxWaitTimeInMs: 500` |
+
+They were [measured](clients-during-a-move.md) on three nodes that shared a busy machine. The last two clients ignore the hint
+that names the new leader, and wait out their own back-off. A kafkajs consumer also waits for its open long polls, of 5 s by default.
+
+As at any change of leader in Kafka, two kinds of producer notice more. One that isn't idempotent, and has several requests in flight, may
+write its retries after newer messages. librdkafka is [nearly always](../../docs/reference/known-issues.md#a-change-of-leader-can-reorder-a-producer-without-idempotence) spared that: it is refused until the old leader has answered it.
+That takes two or three more pauses, or up to 6 s if that node is behind, and doesn't count against its `retries`. One with `acks=0` reads no refusal at all.

@@ -40,3 +40,11 @@ To reproduce it we started consumers while a node was frozen, resumed the node, 
 
 The wrapper now does the last, also when it drops a consumer after a timeout, where the source shows the same race. The
 broker and the test's limits and workload stayed as they were.
+
+## What the wrappers are for
+
+kafkajs goes on asking a coordinator that has died until it runs out of retries. It then rejoins as a new member, and
+waits for its old self's `sessionTimeout`, 30 s by default. It never leaves a frozen bootstrap node at all. The wrappers
+replace the client instead, and shorten the session.
+
+A node that is stopping disappears from the list of brokers as soon as it has passed on its journals.

@@ -56,3 +56,13 @@ It also makes each `send` span nodes, which is where kafkajs and Platformatic go
 - franz-go and kafka-python kept their order across moves in that test, but aren't on the list, since no test here runs them.
 
 **Tests.** `FragileClientsTest`, `PinnedTopicsTest`, `FragileWriterTest.aPin…`, `FragileTenantsTest`, `BornTogetherTest`.
+
+## How a client is recognised
+
+Quire works round some clients' defects, so it must know which one it has. It goes by the name in a connection's ApiVersions request, and by the wire where that doesn't tell.
+
+| client | known by |
+|---|---|
+| Java, Sarama | Its name. An older Sarama has none, and is known by its default client id or its producer epoch |
+| librdkafka | Its name, or its binding's. With another `client.software.name`, as in ClickHouse, by its versions and its batches. It then has the same care for its order, but reads only from leaders, and [pins its topics](../../docs/use/clients.md#when-a-partition-moves) |
+| kafkajs | Its versions and its batches. In transactions, one with its own `clientId` and `timeout: 10000` looks just like Sarama, and its retries are treated as on Kafka |

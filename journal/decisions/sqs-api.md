@@ -23,6 +23,7 @@ SQS's API has an SDK in every language, and the job frameworks speak it.
 - **Status 400 for throttling,** as SQS has it. Every SDK retries a 503.
 - **120,000 messages in flight** need 4 MiB if each is a range of its own. At first a queue stopped at its journal's own share, 18,496 messages with a heap of 1 GB: it never came near enough to the end of that to borrow.
   Then it stopped at 59,450, at a cap of 2 MiB for a tenant. That cap bounded nothing that the journal's 8 MiB doesn't, so a tenant now has half of that, as it has of a smaller share. Two tenants can fill a journal where it took four.
+  Three real nodes then held 86,283 with heaps of 1 GB, where four shares of the heap bind, and 120,000 with 2 GB.
   `SqsInFlightTest` moves and restarts a row of 120,000 ranges. Counting ranges rather than messages would allow more on small heaps, but then a deletion, which splits a range, could be refused for lack of room.
   The test also showed that a moved queue's row stays with its sealed piece, and counts against the room there until retention takes the piece. Freeing it needs an entry that says the handoff has committed.
 - **An empty answer at that limit** broke the promise to a receive without a wait. It gets `OverLimit`, as AWS's model has it. A long poll waits.

@@ -12,3 +12,14 @@ connected to, and the only way to move them is to close the connection.
 
 This is argued from the clients' documented behaviour; the options were not measured against each other. `ConnectionTest`
 checks that the client that keeps asking is sent away and that its neighbour isn't.
+
+## The rules in 0.4.0
+
+A leader whose followers don't all answer either may have been replaced. After about four seconds it refuses that journal's writes,
+reads and groups, names no leader for them, and closes the connections that ask for them, so that clients try other nodes.
+While it serves other journals, it closes a client's new connections ever later, at last after 10 s, or after 3 s if they have used none of those. A producer with `acks=0`
+is told of a refusal only by the close, so it gets no such time, and with librdkafka's default `reconnect.backoff.max.ms` its other partitions on that node can wait 10 s and more.
+
+If the network is split and clients reach both sides, each side names no leader for the partitions that only the other can serve. A client that uses both kinds
+can [wait for one of them until the split ends](../bugs/reads/a-split-keeps-clients-on-one-side.md). A node that has heard no controller for a minute, and reaches under half of all
+nodes, closes its clients' connections and takes no new ones. That sends them to the larger side.

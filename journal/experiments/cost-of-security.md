@@ -48,3 +48,9 @@ a second for 15 s, alternating between `adb7763`, before any of this, and `a86eb
 
 The CPU is no higher. The load average went from 131 to 27 during these runs, so the latencies say nothing either way.
 The sustained rate was not compared.
+
+## In short
+
+Handshakes and password checks run on their own threads, so a storm of them delays only other new connections. Each
+costs a node 3 to 4 ms of CPU, which clients that follow a failover to another node pay again
+([measurements](cost-of-security.md)).

@@ -1,0 +1,149 @@
+# What each release changed
+<!-- index: Reviews and checks | the full lists of fixes and changes, of which the changelog keeps the upgrade steps and the headlines -->
+
+[The changelog](../../CHANGELOG.md) has what an operator must do. These are the full lists, as they were written for each release. In 0.3.0, a fix marked † was complete only once the upgrade had been finalised.
+
+## 0.3.0
+
+### Lost data
+
+- A message over 4 MiB no longer ends a node's recovery, or has sound files called damaged.
+- A segment that is rewritten during a checkpoint no longer leaves a hole in its replica.
+- Seeds that return with empty disks rejoin by themselves, and `quire status` offers no loss while their cluster's controllers answer. Nodes whose controllers may still be a quorum don't join others that accepted a loss without them.
+- Accepting damage in a journal's only copy gives up just the damaged batches, also near aborts, and among groups' offsets and those of open transactions.† `--all` includes such a journal.
+- Accepting lost metadata keeps each journal that was added since, if any one of its nodes is running. Later restores pass over the backups of any that stay forgotten.
+- A node notices that its data folder is a copy. Two copies of crashed nodes wait for a journal's third replica, even without `--restored`.†
+- A group's offset doesn't expire while a transaction has a new one pending.
+- Queues keep jobs that fail, and `quire queue describe` names them. From its fifth delivery a job comes alone. Deleting or resetting a share group no longer loses jobs when it overlaps a join.
+- Under a limit on deliveries, a lock that runs out or a worker that leaves kills a job only if that worker had nothing else.† A job can therefore come once more than its limit, or three times more if its workers close properly.
+- Retention waits for dead letters, which may then pass full disks and a suspension, and take their tenant to twice its `stored-bytes`.†
+- A quota no longer holds up workers' acknowledgements or consumers' heartbeats. That could repeat or kill accepted jobs, and evict members.
+- A share group reads from their beginnings just the partitions that were added after its first worker or reset, and compaction spares those.† Such a partition isn't cleaned while 0.2.0 leads its topic's first. Starting its queues needs the leader of the topic's first partition.
+- Compaction spares a queue's unfinished jobs, until it has had no worker for a week.† It also keeps the newest 15 minutes of a partition that moves often.
+- A restore checks the backups first, and names what would be missing. Run again after its end, it says that it is done. It works for more than a few hundred topics, and chooses backups without any clock.
+- A restore doesn't vouch for a topic that was made and deleted between two backups,† or for messages under a prefix that another cluster has taken over. It keeps the keys of a table that was cleaned and moved between two backups.
+- A restore and `tier take-over` read compacted topics and groups' offsets back, and name damage. `--accept-missing` goes on without their lost objects. A restore names a topic if the backups don't show whether its size limit or a deletion removed messages.
+- Neither a busy compacted topic nor a table's first backup holds up its journal's backups, and tenants are backed up before the first topic.
+- A node with another bucket or prefix uploads nothing, and one with another key is named. `tier take-over` refuses while the old cluster runs, and `tier verify` reads the backups too.
+- Nothing is evicted until all of it has been read back, and every replica has the bucket.
+- MirrorMaker's changes of settings arrive, and [the guide](../../docs/start/moving-from-kafka.md) compares both clusters.
+- Writes with `acks=0` are forwarded to a partition's new leader.†
+
+### Wrong answers
+
+- `read_committed` consumers see no open or aborted transaction during a move or after an accepted loss, and what committed across a loss stays visible.†
+- Consumers of a large compacted topic don't go backwards, and no deleted key comes back.
+- A full link or a shortage of CPU is told from a sick node, so it seldom changes a leader.†
+- Java and kafkajs without idempotence keep their order when a partition moves or a node takes its journals back, since the old leader forwards their writes.† Java also keeps it at a clean stop, maintenance and demotion.
+- An idempotent retry is recognised though the topic's compression or timestamp type has just changed,† also if it is over five batches old.
+- A redrive writes each letter once, to its own topic, whoever runs it, and says how far it got. Its place never expires. Delayed queues neither miss nor repeat a job. Locks last as long as the worker is told.
+- A fetch of retained messages is never answered empty, except to kafkajs, and a repeated deletion doesn't say "no such topic" while a leader still serves it.
+- Valid batches aren't refused for how far others in their request inflate. Sarama isn't taken for kafkajs, and balancing doesn't reorder it.
+- Backups have idempotent producers' latest sequence numbers, so a retry across a restore isn't stored twice.
+- A group that has been idle since a loss that 27be2b82 accepted resumes at the first message that took a lost offset.
+- A `bytes-in` debt [seldom](../../docs/use/quotas.md) reorders or repeats producers without idempotence, behind a front door too. A write whose producer gave up isn't stored, unless it has `acks=0`, and a stopping node answers the writes that wait.
+- A late copy of an EndTxn doesn't end the next transaction. No node refuses a right or a password that has just been given.
+- The console shows compacted topics whole, marks aborted messages and resets every partition. Bills keep the hours after an accepted loss, and leave out messages deleted during a cleaning.
+- ListOffsets gives the right leader epoch for the start of a partition that was trimmed while it was cleaned.
+- A node that is catching up doesn't report messages as lost from the bucket.
+
+### Crashes and security
+
+- No message or group can end a node through a queue, a dead letter or the console, and one tenant can't take the whole console.
+- A revoked restricted login stays restricted when it is added again.† Denials of impossible topic names are refused.
+- An operator's consumer that shares a pattern with a tenant's doesn't get the tenant's member assigned other tenants' partitions.
+- Removing an authority from `ca.pem` closes the links between nodes that rest on it.
+- A bug in a callback is logged as "Unexpected failure", and its request is answered or its connection closed.
+- All of the console's tabs clear at a log-out. The audit log names topics that are deleted by id, and has refused orders.
+- Many producers together keep to `bytes-in`, and large requests get all of it. A crowd of TLS hellos delays logins instead of cutting them off. Consumers take turns at `bytes-out`. A failed node's groups count against quotas while others load them.
+
+### Hangs
+
+- One cut link no longer holds up transactions, new queues or dead letters.† A coordinator's loss aborts its transactions, and a restart doesn't renew their timeouts.
+- kafkajs can repeat an aborted transaction, and survives its tenant's limit on connections. A tenant at its quota of groups can commit in a transaction. `find-hanging` works.
+- Up to millions of failing jobs keep no new job out.† Dead letters of batches that inflate greatly don't take minutes.
+- Deleted groups, and deleted tenants' accounts, don't pile up in memory, and a node that catches up frees its old states. The space of deleted records is freed, and an idle table doesn't stay over `retention.bytes`. Uploads work on slow links, and erasure goes on past a key that can't be deleted.
+- Local messages are served, and found by time, in an outage of the bucket.† Reads that wait for it don't hold up their tenant's writes. One partition's missing objects don't make its whole journal's unreadable.†
+- A Produce request may have 100 MiB, as in Kafka, or an eighth of the heap. Small writes don't keep a large batch out near a storage quota.
+- A compacted topic that has made the disks scarce is cleaned in steps. Messages near 8 MiB don't stop a partition's cleaning,† and neither aborted ones nor `retention.bytes` have it cleaned over and over.
+- In a new cluster, a group's first commit isn't refused when a write follows it. A cut-off coordinator doesn't hold up transactions' offset commits. A `consumer` member can join a classic group whose partitions have gone.
+- Controllers elect a successor though flushes take over a second, and one that loses its links is replaced sooner. A node with a slow disk gives up its hot journals after 20 s, and disks that all slow down alike demote nobody.
+- Consumers for which a node has no fetch session take turns, for up to 5 s each, instead of stalling its writes.
+- A node whose read error passes starts again by itself, and one whose heap 0.2.0 overfilled catches up a journal at a time. A catalog of over 256 MiB reaches new nodes.
+- Accepting lost metadata, and moving a whole cluster, work after a controller has been replaced, and a move works though one has lost its disk. A moved controller can be restarted, and a cluster can move as it upgrades. A node whose certificate expires hands over, and new clients aren't sent to it.
+- The door doesn't lock out a busy address, repeats a failed reload, reads its trust store again, and ends a killed door's HAProxy.
+- A follower that has restarted or paused rejoins though producers fill its leader's link. They are slowed meanwhile. A write waits for a move when its journal's disks have only just filled.
+- New nodes spend less CPU on warming up, so writes resume sooner after an outage on shared cores. A node starts though its voter's file or cluster version can't be read.
+- An idempotent Sarama recovers from a change of leader. A partition that has moved often takes writes after nine accepted losses.† `read_committed` consumers get past a restored batch that was partly deleted.
+- Each pattern of a group is matched with its own member's rights. The console takes SHA-512 logins.
+
+## 0.2.0
+
+### Added for tenants
+
+- [Transactions](../../docs/use/transactions.md), in both of Kafka's protocols, with the quota `transactional-ids`. Streams' and Flink's exactly-once modes run.
+- [Queues](../../docs/use/queues.md): share groups, with back-off, delayed delivery, dead letters and `quire queue`. Groups' settings can be changed.
+- [Compacted topics](../../docs/use/topics.md#compacted-topics), so Kafka Streams with state, Kafka Connect, schema registries and [MirrorMaker 2](../../docs/start/moving-from-kafka.md) run.
+- A consumer that sets `client.rack` reads hot partitions [from a follower in its own zone](../../docs/use/clients.md#reading-in-your-own-zone).
+- Topics accept [most of Kafka's settings](../../docs/use/topics.md), a replication factor of 1 or 2, and explicit assignments. `max.message.bytes` up to 8 MiB, `compression.type`, `LogAppendTime` and the bounds on timestamps are honoured.
+- [Admin tools](../../docs/use/compatibility.md#admin-tools) can describe topics in pages, list reassignments, producers and the resources that have settings, and ask for the offset with the largest timestamp. Groups report their settings, and nodes their `advertised.listeners` and `broker.rack`.
+- Each tenant has [its own namespace](../../docs/use/names.md): its clients say `orders` for what operators see as `acme.orders`.
+- A tenant [manages its own logins and ACLs](../../docs/use/access.md) with `kafka-configs` and `kafka-acls`, and reads its quotas and the brokers' settings. Existing logins are owners. Replies report authorised operations.
+- [A console to work in](../../docs/use/console.md), for tenants too: lists with sizes and lag, messages, resetting groups, redriving dead letters, usage, and why requests were refused.
+
+### Added for operators
+
+- [Old messages go to an S3 bucket](../../docs/operate/bucket.md). The cluster [backs itself up](../../docs/operate/backup.md) there, and `quire restore` builds a new one from that. `quire tier` checks on the bucket.
+- [Bills by the hour](../../docs/operate/billing.md) for any period of the last 400 days, as CSV or JSON: `quire tenant usage --from TIME --to TIME --csv`. The command no longer fails while partitions move.
+- A cluster can have [10,000,000 partitions](../../docs/operate/sizing.md#very-many-partitions). It takes no new topic once it has 1,500,000.
+- Later releases can be [rolled out node by node](../../docs/operate/upgrades.md#upgrading), and back again until `quire upgrade finalize`. `quire upgrade status` shows what each node runs.
+- The controllers [look after themselves](../../docs/operate/resizing.md#replacing-a-controller): one that is down for 30 s is replaced, and they spread over the racks. `quire controller set` changes them live, and `--controllers` only lists seeds. Any node may now become one, so open port `P+2` between all nodes, or set `controller.replace.seconds=0`.
+- A node that is slow, loses packets, can't read its disk, has a stuck thread or an expired certificate, or is out of the front door's reach is [demoted](../../docs/operate/health.md) within seconds. `quire status` and `quire_node_condition` name its condition.
+- `quire door run` runs [the front door](../../docs/operate/front-door.md), and follows nodes as they come and go without dropping clients. `quire door config` prints HAProxy's configuration.
+- Metrics of the groups and queues that lag most, and alerts for certificates and zones.
+- Partitions [move away from full disks](../../docs/runbooks/full-disk.md), and replicas are evened out within each rack after growth.
+- `quire node set` changes rate limits and the log level on running nodes.
+- `quire operator add --read-only` makes [a login for Prometheus and the console](../../docs/operate/security.md#read-only-operators) that changes nothing and reads no messages.
+- `quire tenant create --client-settings DIR`, and `rotate`, write ready settings for Java and librdkafka.
+- `--client-config` takes whatever a Java client does: any trust store, any spelling of `sasl.jaas.config`, and `bootstrap.servers`, over which `--bootstrap` wins.
+- Sizes and times take units, such as `10MB`, `1GiB` and `7d`, in settings, quotas, `topic --set` and options. Bare numbers mean what they did.
+- `quire node --restored` says that a data folder has come from a backup, so that nothing goes on from it unconfirmed.
+
+### Changed
+
+- A new cluster has 1,021 group shards, and [a coordinator on every node](../../docs/internals/placement.md#the-pool-of-journals) that it has at its first group. One that has groups already keeps its 61 shards, on thirty nodes at most.
+- A busy node [works in rounds](../../docs/internals/architecture.md#threads), which takes a sixth to two fifths less CPU and adds about 2 ms to a write. Quiet nodes and lone clients wait no longer. Where CPU is short, hot partitions' writes wait up to 20 ms more at each step.
+- A node always uses the G1 collector, unless `JAVA_OPTS` names another, and gives an idle heap back without a full pause.
+- `quire bench` gains `--growth` and `--stock-hot`. `bin/compare` pins its nodes and keeps their data in memory.
+- A small deleted topic is erased in place, without rewriting the files that it shared. Scrubbing and sorting speed up with the size of the store.
+- A request that names another tenant's topic or group among its own is refused for that one alone, as in Kafka.
+- A node that has heard no controller for a minute, and reaches under half of all nodes, turns clients away and reports `IN_MINORITY`. That ends a revoked login's use of the small side of a split.
+- After an accepted loss, offsets are never used again. An affected partition jumps to an offset of about 10^14 at its next write, and consumers of every client read on past the gap. A moved partition keeps its messages from before a hole.
+
+### Fixed
+
+- Batches of several megabytes, and pauses of the process, hold up quiet tenants' writes and reads of old messages for less time.
+- With one of three nodes dead, a clean restart of a second no longer stops all writes. A full disk or a torn write under most controllers needs no operator.
+- A leader that is replaced for a slow or full disk no longer refuses writes that its successor then stores, which made producers without idempotence repeat them.
+- After a lost answer, idempotent kafkajs's overlapping sends for one partition are each stored once. So is a retry with new timestamps that is compressed, late, or outlives its original.
+- A partition that moves to a leader with bad links no longer waits while that leader is handed its journal back again and again.
+- A node whose monotonic clock runs fast, or keeps leaping, no longer shortens retention.
+- Automatic moves no longer make kafkajs lose or repeat messages, or reorder those of producers without idempotence. A topic that such a producer has written to keeps its partitions on their nodes.
+- Journals with two copies in one rack or zone are named by `quire status`, and mended by moving a follower. Replacing a follower no longer refuses writes.
+- `consume --until-end` fails if its topic is replaced by another of the same name, and `cluster up --set` if a running node lacks the setting.
+- Byte order marks, text around PEM blocks and IPv6 hosts in brackets are understood. A mistake in a file is reported with its line.
+- A commit, a join or a topic's creation after a second of silence no longer waits 200 ms, nor is such a commit refused because writes follow it, unless it could undo another connection's change.
+- Bills live in the journals. Bytes in are exact through any crash, and are counted before any tenant is created. Retries and an operator's reads aren't billed, and reusing a name erases no bill.
+- A new leader waits for the old one to answer librdkafka, so a busy node's handover seldom reorders a producer without idempotence.
+- Overload no longer reorders or duplicates the messages of a producer without idempotence, such as librdkafka's default one. A write waits for its request's timeout instead of being refused after 2.3 s, and isn't stored once its client has hung up.
+- One fetch no longer spends minutes of a small `bytes-out` quota, and no quota holds a request for over 20 seconds.
+- A new tenant no longer gets the topics that already bear its name, such as an operator's, unless you say so.
+- A node on ARM, or whose temporary folder is full or `noexec`, no longer carries out an abandoned deletion after a pause, or calls sound Snappy and Zstandard batches invalid. Native libraries come unpacked in `lib/`.
+- A controller no longer confirms changes on top of log entries whose flush had failed.
+- `controller accept-loss` no longer lets new controllers take over a live cluster that still calls their addresses, and exits 0 only once the controllers have gone on.
+- A journal no longer goes on from one disk, which may be an old copy, while a replica that could confirm it is away. It waits for that replica or an operator.
+- `tenant import` no longer puts quotes, spaces or a third cell into a password, or makes a tenant of a header. It checks the whole file first, and names the line of a mistake.
+- Deleting a tenant no longer interrupts other tenants' groups, which could lower their asynchronous commits.
+- Joins and commits on full disks get an error that clients retry. A Java consumer of the newer protocol used to stop for good.
+- The members of a group that can't be loaded are told to give up their partitions, so an expelled one stops reading.
+- Sarama lists every group after a node's restart. A client that may ignore a refused listing has its connection closed instead.
