@@ -60,6 +60,24 @@ public final class FairQueue<T> {
     /** What the last tenant to be served had had. A newcomer starts here, ahead of all who have had more since. */
     private long level;
 
+    private final boolean areNewcomersFirst;
+
+    public FairQueue() {
+        this(true);
+    }
+
+    private FairQueue(boolean areNewcomersFirst) {
+        this.areNewcomersFirst = areNewcomersFirst;
+    }
+
+    /**
+     * One in which a newcomer pays for its first piece of work before its turn. That is for tenants that come back as soon as they have been
+     * served. A crowd of those would otherwise be newcomers for ever, and pass all who have several pieces waiting.
+     */
+    public static <T> FairQueue<T> inRounds() {
+        return new FairQueue<>(false);
+    }
+
     public boolean isEmpty() {
         return lines.isEmpty();
     }
@@ -76,7 +94,7 @@ public final class FairQueue<T> {
     public void add(String tenant, Object sender, T value, int cost) {
         Line<T> line = lines.get(tenant);
         if (line == null) {
-            line = new Line<>(tenant, arrivals++, level);
+            line = new Line<>(tenant, arrivals++, areNewcomersFirst ? level : level + cost);
             lines.put(tenant, line);
             byTurn.add(line);
         }

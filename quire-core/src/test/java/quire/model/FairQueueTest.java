@@ -33,6 +33,20 @@ class FairQueueTest {
     }
 
     @Test
+    void inRoundsTenantsThatComeBackAtOnceDoNotStarveOneWithABacklog() {
+        FairQueue<String> rounds = FairQueue.inRounds();
+        IntStream.range(0, 100).forEach(_ -> rounds.add("backlog", "backlog", 10));
+        List.of("a", "b", "c").forEach(tenant -> rounds.add(tenant, tenant, 10));
+
+        List<String> served = Stream.generate(() -> Objects.requireNonNull(rounds.poll(_ -> true)))
+                .peek(tenant -> rounds.add(tenant, tenant, 10))
+                .limit(100)
+                .toList();
+
+        assertThat(Collections.frequency(served, "backlog")).isBetween(24, 26);
+    }
+
+    @Test
     void aTenantThatMayNotGoHoldsNobodyUp() {
         queue.add("full", "full", 1);
         queue.add("other", "other", 1);

@@ -35,6 +35,9 @@ public final class DetachedReads {
     private static final int MIN_COST = 4 << 10;
     private static final int MAX_MARKS = 16_384;
 
+    /** The first reads of a crowd wait for new connections and for the map. */
+    static final int FIRST_READ_TICKS = 2 * Ticks.PER_SECOND;
+
     /** How long a read is kept that no fetch waits for. */
     static final int KEPT_TICKS = 30 * Ticks.PER_SECOND;
 
@@ -80,10 +83,12 @@ public final class DetachedReads {
     private final boolean isOn;
     private final TenantBudget budget;
     private final Map<Position, Read> reads = new LinkedHashMap<>();
-    private final FairQueue<Read> waiting = new FairQueue<>();
+    private final FairQueue<Read> waiting = FairQueue.inRounds();
     private final SequencedSet<Position> unclaimed = new LinkedHashSet<>();
     private long tick;
     private long movingUntilTick;
+    private int underWay;
+    private boolean hasLastFailed;
 
     /** @param maxBytes 0 on a node without a bucket */
     public DetachedReads(long maxBytes) {
@@ -95,7 +100,7 @@ public final class DetachedReads {
         return isOn;
     }
 
-    /** Whether any read has brought batches in the last second. */
+    /** Whether any read has brought batches in the last second, or the first after a rest has only just begun. */
     synchronized boolean areMoving() {
         return tick < movingUntilTick;
     }
@@ -196,6 +201,9 @@ public final class DetachedReads {
         Read next = waiting.poll(tenant -> budget.hasRoom(tenant, 0));
         if (next != null) {
             next.hasStarted = true;
+            if (underWay++ == 0 && !hasLastFailed) {
+                movingUntilTick = Math.max(movingUntilTick, tick + FIRST_READ_TICKS);
+            }
             next.bytes = waiting.isEmpty() ? next.bytes : Math.min(next.bytes, CROWDED_READ_BYTES);
             budget.hold(next.tenant, next.cost());
         }
@@ -204,6 +212,8 @@ public final class DetachedReads {
 
     private synchronized List<Runnable> finish(Read read, CompletableFuture<List<CommittedBatch>> result, int bytes) {
         budget.hold(read.tenant, bytes - read.bytes);
+        underWay--;
+        hasLastFailed = result.isCompletedExceptionally();
         movingUntilTick = bytes > 0 ? tick + Ticks.PER_SECOND : movingUntilTick;
         read.bytes = bytes;
         read.result = result;

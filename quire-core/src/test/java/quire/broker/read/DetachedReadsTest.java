@@ -65,6 +65,22 @@ class DetachedReadsTest {
     }
 
     @Test
+    void theFirstReadAfterARestIsGivenAMomentButOnlyOnceInAnOutage() {
+        prepare("acme", 0);
+        assertThat(reads.areMoving()).isTrue();
+
+        for (int tick = 0; tick < DetachedReads.FIRST_READ_TICKS; tick++) {
+            reads.tick();
+        }
+        prepare("acme", 1);
+        assertThat(reads.areMoving()).isFalse();
+
+        started.values().forEach(read -> read.completeExceptionally(new IllegalStateException("no answer")));
+        prepare("acme", 2);
+        assertThat(reads.areMoving()).isFalse();
+    }
+
+    @Test
     void batchesThatDoNotFitStayForTheNextFetch() {
         prepare("acme", 0);
         read(0).complete(batches(0, 3));

@@ -42,7 +42,7 @@ final class Downloads {
     private final BucketService bucket;
     private final Executor engine;
     private final long maxBytes;
-    private final FairQueue<Job<?>> waiting = new FairQueue<>();
+    private final FairQueue<Job<?>> waiting = FairQueue.inRounds();
     private final Map<String, Integer> runningByTenant = new HashMap<>();
     private int running;
     private long runningBytes;
