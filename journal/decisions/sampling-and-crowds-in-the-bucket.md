@@ -21,6 +21,19 @@ Every fetch that waited over 500 ms got `KAFKA_STORAGE_ERROR`, and its client as
 
 In `TierReaderTest`, 3,000 partitions of 20 extents are read 96 at a time. The last has its first batch after 62 rounds of GETs, or 882 if each reader may have 32 extents.
 That test first began all the reads together, and passed without the change, in 54 rounds: the queue of downloads was fair already. The harm came from read-ahead that ran before later reads were let in.
-The other two changes weren't measured, and `benchmarks/bucket-speed crowd` has yet to give a figure for real clients.
+The other two changes weren't measured by themselves.
+
+Real clients then showed that it still wasn't fair. `benchmarks/bucket-speed crowd`, one run each, on four cores a node:
+
+| | first record: median; last, s | all, s | error replies |
+|---|---|--:|--:|
+| With the above | 1.5; **12.0** | 17.6 | **2,456** |
+| With the two below | 1.8; 3.3 | 19.7 | 0 |
+
+- `FairQueue` puts a newcomer first, and forgets a tenant that has nothing waiting. Hundreds of tenants that came back with one read at a time were newcomers for ever, and passed those with five.
+  In the two queues for the bucket, a newcomer now pays before its turn. Remembering what each has had would be exact, but needs a table of idle tenants. The test above had no such tenants, since it read each partition once.
+- A crowd's first reads wait for connections and the map, so after 500 ms nothing seemed to be moving. The first read after a rest now counts as movement for 2 s, unless the last one failed.
+
+The two weren't timed apart. We take the first for the cause of the late records, and the second for most of the errors.
 
 Joining neighbours' GETs would cut the total time too. It wasn't built. Aligned chunks in a cache would download up to 16 times the bytes when readers come in random order.

@@ -94,6 +94,12 @@ class LauncherTest {
                 .doesNotContain("-Xmx1g");
     }
 
+    @ParameterizedTest
+    @CsvSource({"-Xmx256m, true", "-Xmx2256m, false", "-Xmx256m -Xmx8g, false", "-Xmx256m -XX:MaxDirectMemorySize=1g, false"})
+    void onlyASmallHeapIsAllowedMoreMemoryOffIt(String flags, boolean isAllowed) throws IOException {
+        assertThat(launch(Map.of("JAVA_OPTS", flags)).contains("-XX:MaxDirectMemorySize=512m")).isEqualTo(isAllowed);
+    }
+
     @Test
     void anotherProgramsNumberOfThreadsIsNoNumberOfCores() throws IOException {
         assertThat(launch(Map.of("OMP_NUM_THREADS", "1"))).isEqualTo(launch(Map.of()));
