@@ -95,9 +95,15 @@ class LauncherTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"-Xmx256m, true", "-Xmx2256m, false", "-Xmx256m -Xmx8g, false", "-Xmx256m -XX:MaxDirectMemorySize=1g, false"})
+    @CsvSource({
+        "-Xmx256m, true",
+        "-Xmx2256m, false",
+        "-Xmx256m -Xmx8g, false",
+        "-Xmx256m -XX:MaxDirectMemorySize=1g, false"
+    })
     void onlyASmallHeapIsAllowedMoreMemoryOffIt(String flags, boolean isAllowed) throws IOException {
-        assertThat(launch(Map.of("JAVA_OPTS", flags)).contains("-XX:MaxDirectMemorySize=512m")).isEqualTo(isAllowed);
+        assertThat(launch(Map.of("JAVA_OPTS", flags)).contains("-XX:MaxDirectMemorySize=512m"))
+                .isEqualTo(isAllowed);
     }
 
     @Test
