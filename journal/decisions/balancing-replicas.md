@@ -50,3 +50,22 @@ tried after 10 minutes, and four times later after each relapse. With five lasti
 handovers and 10 to 30 copies in the first hour. A node can be left with two heavy journals, at 1.45 times the mean, when
 either would overload the only nodes that could lead it; nothing is done unless it is late. After growing at Zipf 0.5, one node of
 the model led only 0.41. Links from leader to follower are spread by count, not by load.
+
+## The rules in 0.4.0
+
+- A node is gone for good, or is being decommissioned. Group journals go first, then quiet ones, then hot ones.
+- A node holds at most half as many replicas as another in its rack, as after nodes have joined one at a time. It takes followers' replicas until they are even,
+  so no leader changes. Nodes without a `rack` aren't evened out.
+- Group journals are unevenly spread, as they are after growth. They are small.
+- A node has been short of space for 20 seconds (`DiskSpace`). It gives away one replica at a time, the largest first, until it has
+  room. The receiver must end up holding less than four fifths of what the giver did.
+- Full disks leave a journal with one replica that takes messages. It gets another within seconds, and takes writes once that has been copied.
+- A node has been full for a minute, however little it holds. It gives away four replicas at a time until it takes messages again,
+  but none whose move would leave all three copies on one host or in one rack.
+- A journal has two copies on one host or in one rack, and a node elsewhere has had room for ten minutes. Only followers move for this. Hosts are told apart by `--host`.
+- A node joins a cluster that was once larger, or takes the place of one that has gone. There are journals enough already, so it
+  copies its share of them.
+
+Replacing a follower refuses no write: the leader carries its unanswered ones into the new epoch. A replica goes to a node with room if there is one, and never to a full one (`MoveTargets`). A move is called off if its newcomer
+fills up, copies nothing for two minutes, or for five copies less than the journal gains without being held back by `catch.up.mb.per.second`, and that node is then passed over for ten minutes or more. Only a rebuild that has
+nowhere else to go waits for it.

@@ -21,3 +21,9 @@ such a tenant at the target's rate.
 
 **On three real nodes** taking 20 MB a second, with 300 to 400 MB each, a deleted topic's text was in no file after 7 s. A second
 topic, deleted just after that, took 26 s. Quiet tenants' p99 over that run was 29 ms.
+
+## The rules in 0.4.0
+
+Nothing is done until a topic is deleted. Five seconds later, and at most once a minute, `TopicEraser` closes the open segment,
+deletes the spares, cuts off the unwritten ends of reused files, and reads every table of contents. A file of which a quarter or more
+is the topic's is then rewritten, at up to 32 MiB/s. In other files, the topic's records are overwritten with zeros where they lie, after the next checkpoint. So the cost follows what was deleted, and not what is kept. A restart repeats a sweep that wasn't finished, and a batch of the topic that arrives late brings another.

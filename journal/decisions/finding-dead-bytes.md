@@ -45,3 +45,27 @@ went on at 71,000 of the 80,000 batches a second offered. Being short of space m
 21% to splitting, 20% to surveys, 18% to tables of contents and 10% to checkpoints. It also put 27% inside
 `DataFiles.holding`, so commit bdf0094 looked addresses up in an array instead of a skip list. The same run then took 17 to 19%,
 so that was taken out again.
+
+## The rules in 0.4.0
+
+The replicas count exactly how many bytes they retain. When the data files seem to hold an eighth more than that, the
+`Reclaimer` surveys their tables of contents in turn until it has found where the dead bytes are. A sorted file
+in which nothing dies skips up to 15 turns, unless space is short. A file with nothing
+live is deleted. `RewritePolicy` picks the files whose survivors are copied into sorted files:
+
+1. Damaged files, as soon as [nothing would be lost with them](../../docs/internals/storage.md#damage).
+2. Files at most a quarter live, two seconds after they were found so, by when the rest of the short-lived data is dead.
+3. The emptiest files, if dead bytes exceed a fifth of the retained ones plus 768 MiB, or if space is low.
+4. Small files, eight of a like size at a time.
+5. Segments older than half an hour, eight at a time, to bring each partition's batches together. That gets 8 MiB/s, or enough to sort its backlog in two hours. With a bucket, the half hour begins after `bucket.local.seconds`.
+
+A `SegmentRewrite` does the copying; in the metrics its bytes have `purpose="split"`.
+Rewriting may copy as much as the log writes, plus 40 MiB/s, and is unthrottled when space is low. A segment that holds
+uncommitted entries waits for them.
+
+**A retired segment is written over, not deleted**, since freeing and allocating blocks
+[holds up every flush on the disk](reusing-segments.md). Up to 32 wait as spares, and count as used. They are
+deleted when space runs low, and within 8 s of the log falling under 1 MiB/s, when a reused file's unwritten rest is cut off too. On a busy node, a file
+is reused for half an hour from when it was first retired (or from a restart), and then deleted. So expired
+messages, which no client can reach, stay in a spare for half an hour at most. If the file is a segment again by then, those
+in its unwritten rest go when that segment does.

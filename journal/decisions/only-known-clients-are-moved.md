@@ -66,3 +66,32 @@ Quire works round some clients' defects, so it must know which one it has. It go
 | Java, Sarama | Its name. An older Sarama has none, and is known by its default client id or its producer epoch |
 | librdkafka | Its name, or its binding's. With another `client.software.name`, as in ClickHouse, by its versions and its batches. It then has the same care for its order, but reads only from leaders, and [pins its topics](../../docs/use/clients.md#when-a-partition-moves) |
 | kafkajs | Its versions and its batches. In transactions, one with its own `clientId` and `timeout: 10000` looks just like Sarama, and its retries are treated as on Kafka |
+
+## The rules in 0.4.0
+
+A topic is **pinned** for good once a fragile client has written to it, read it, or asked for its metadata by name. So is one whose writers are unknown: one from an older release
+until its next write, or one whose leader failed before it could report. The controller records that in the topic's row (`TopicWriters`), which costs at most two changes of the catalog in a topic's life.
+
+| a fragile client | who reports it |
+|---|---|
+| writes | The leader, and followers if it hasn't (`WriterReports`) |
+| reads | The node that it reads from (`PinRequests`) |
+| names the topic in a Metadata request | The node that it asks. The answer waits for the catalog, two seconds at most, so the leaders that it names stay |
+
+Listing all topics pins none. Nor does a look-up by Java's client or librdkafka, which may yet write without idempotence. So a fragile producer may first write to a node that has passed the
+partition on. That node [forwards](../../docs/internals/producers.md#forwarding) its writes.
+
+| for a pinned topic | what happens |
+|---|---|
+| A partition turns hot, or is on a busy node | It goes to one of its own leader's hot journals, the one whose followers carry least. Other topics' partitions make room. |
+| It has cooled | It goes home. If its home has another leader by then, it gets a new home on its present node. |
+| The cluster has grown | Its tenant stays, and others move instead. |
+| Its leader is late | It stays, and other topics' partitions leave. [Demotion](../../docs/operate/health.md) still applies. |
+| Nodes lead unequal numbers of journals | Journals without pinned topics are handed over first. The others follow only if that isn't enough, after a long absence or a decommission, and never with a fixed number of `journals`. |
+
+The source's leader vetoes a move that the controller chose before it had heard of the writer (`MoveRequests`), and a handover is called off if its journal is pinned while it waits (`ElectiveHandovers`). Three things override the pin: an operator's move,
+a leader that is short of disk space, and the topic setting `leader.moves.enable=true`. A node that restarts still gets its journals back, which is a
+second change of leader, as in Kafka. A node that joins after a decommission takes over some pinned journals, so add it before you retire the node that it replaces.
+
+The price is that pinned load isn't spread over nodes. In a model of 30 nodes with 60 similar hot tenants, the busiest node leads 1.07 times the mean if none is pinned, 2.0 times with half, and 3.0 times with all.
+[The journal](only-known-clients-are-moved.md) has the figures. `quire status` warns of a node whose pinned partitions alone give it 1.25 times its share of writes, and names their topics.

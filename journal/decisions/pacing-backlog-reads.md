@@ -57,3 +57,18 @@ A late fetch is no wrong answer, and two seconds is within the request timeout t
 50. The fetch path's compiled code has never seen a disk read, so the JVM throws it away just then. Forbidding such
 speculation (`-XX:PerMethodTrapLimit=0`) still gave 139 ms, so that isn't all of it. [Runs for storage](../experiments/runs-for-storage.md)
 has the result.
+
+## The rules in 0.4.0
+
+A consumer that has fallen behind the cache is served by four reader threads, which tenants share fairly (`BacklogReads`).
+
+- **They are [background work](../../docs/internals/load-control.md#background-work)**, and get from a sixteenth of a thread to all four, spread evenly within a tick.
+- **A consumer can always gain on its producer** (`CatchUpReadCredits`). For each byte that its partition grows, it may read two
+  without waiting for the pace. Such reads go first, and tenants take turns at them.
+- **A tenant that reads little goes ahead of the pace** (`LightReaders`), if it has lately had under about a fortieth of a
+  thread and at most eight tenants are waiting. All such reads together get a twentieth of a thread.
+- **A read is dropped if its client leaves** before its turn has come.
+- **A crowd waits in line.** Waiting reads have memory of their own, half as much as replies have (`DiskReadMemory`), so they hold up no other request. Further fetches are parked until there is
+  room, or for one to two seconds, even if they asked for a shorter wait.
+- **Only the partition's own pages are read.** On Linux each read is announced with `posix_fadvise`, which stops the
+  kernel from reading ahead into other partitions' batches. That takes a second descriptor for each open data file.

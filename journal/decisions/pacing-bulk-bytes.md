@@ -79,3 +79,20 @@ We had expected to delete `AdaptiveTenantLimit`. But all journals share one log 
 a second window, whose limit follows the delays of *quiet* commits. Their own are mostly a wait for the link, and would close it for no gain. Its total is a quarter of a second's commits for the whole node. A bound for each journal was
 written first, and dropped by argument: on a first-in, first-out link each journal's share follows its window, and its window its share, so a latecomer would never catch up.
 The limit's target also used to fade while the window was fully open, which closed it every few seconds for nothing. It no longer does.
+
+## The rules in 0.4.0
+
+**Links.** Hot journals' entries go to each follower on a connection of their own, and so do copies for a replica that is catching up,
+reads of old pieces and large transfers of metadata. That is not enough, because a full link is one queue for all connections, and TCP
+keeps it full. So a node paces those connections to just under what the network carries (`peer.shaping`), and their
+bytes wait in the node instead. Quiet journals' entries, all acknowledgements and the controller's messages are never paced.
+If quiet journals' entries fill their connection, acknowledgements take the controller's instead.
+
+Nobody tells a node how fast its links are. While it sends in bulk, it also sends small probes by the way that quiet writes go, and watches how much
+longer they take than the quickest. It goes faster until a queue of 2 ms stands, lets that drain, and goes on a little slower. A queue on the way
+to every node is at its own network card, and sets one rate that its connections share equally. A queue on the way to one node slows only what goes there.
+
+Hot journals' connections ask Linux for CUBIC, its default, because BBR holds a connection back every 10 s and then sends a burst. Where that isn't allowed, they use what the machine has.
+
+Pacing gives way where it can't help. If the probes are too noisy, as on a machine that is short of CPU, or if slowing down doesn't shorten the queue, TCP
+alone sets the rate. A connection also always sends fast enough to clear its backlog in about a second.

@@ -53,3 +53,39 @@ each comparison is between runs made one after the other.
 **What is left** is mostly the JVM's own warming up: with 15,000 partitions and under 1,000 records to replay, opening still
 takes 77 to 89 ms. Loading partitions lazily would shorten the logged time, but retention visits them all as soon as the
 node joins, so it would only move the work. [Runs for storage](../experiments/runs-for-storage.md) has the result.
+
+## The rules in 0.4.0
+
+The store maps the newest checkpoint. Two threads load the replicas' states from it while a third reads and verifies the
+log after it, and then all three apply the records, by their headers alone. The last recovered bytes are written again
+and flushed. All of that is in the logged time. Appends are held back once 320 MiB of log is waiting for a
+checkpoint, which bounds the replay even when checkpoints stall. If the storage thread then finishes nothing for two seconds, or no checkpoint for six, the node tells its journals that it has no room,
+as if its disk were full. It then hands over those that it leads, and is left out of the others' in-sync sets and sent no entries.
+
+After a mere crash nothing else is written. The log goes on at the address where it ended, in a new segment with a new
+salt, and a later replay reads each segment only up to the next one's address. Files that were left over are deleted
+after the next ordinary checkpoint. The tables of contents of the segments that were replayed are deleted at once, since those
+may now end elsewhere. Only on an empty disk, at an [upgrade](../../docs/internals/formats.md#data-of-earlier-releases), after a loss, or after a crash within a REWRITE, does the store
+take a checkpoint before it opens, and skip the addresses that were in doubt.
+
+Replay stops at the first bad record. If no later record or segment shows that it had been flushed, it was a torn write,
+and nothing is said. Otherwise data was lost: the store keeps the valid prefix, logs an error and takes a **new disk id**,
+so that the controller doesn't count on what it once held. It does the same if a data file is missing or short. With no
+readable checkpoint it replays from address 0 if it can, and otherwise sets the files aside and starts empty. A disk of
+another node, or in an unknown format, is refused.
+
+Release 0.2.0 took a batch of over 4 MiB for such damage. If the records that it gave up are still on the disk, they are replayed into each replica that hasn't changed since (`AbandonedLog`).
+
+A checkpoint file that can't be read gives way to its twin, if that is sound. A bad sector past the log's END doesn't matter. If one
+that replay needs can't be read, or neither checkpoint, the store is **withheld** (`DeferredRecovery`): it changes nothing, since such errors may pass, and may
+have struck every replica. The node runs its voter and follows the metadata, but doesn't register. It repeats the reads that failed each second, and
+if they work it exits, and has lost nothing at its next start. After five tries it gives the sector up, as soon as the controller knows it to be down, and each of its journals has a leader elsewhere that has just answered it
+(`OtherCopies`). Its journals are those that list it, those that it holds, and after lost metadata any that is unverified. It gives up nothing while it knows more than the controllers. [An operator can do so sooner](../../docs/runbooks/lost-disk.md). That is a loss like any other, and the segment is set aside,
+leaving a copy of the part before it. A device that gives neither a checkpoint nor the start of any data file doesn't open at all.
+
+The search for a later record goes only 32 KiB past an END, so a restart doesn't read through a reused file. Without an END,
+after a torn write or damage, it goes to the end of the file.
+
+A log that was cut off cleanly after the last checkpoint looks like an older copy of the disk, which no node can detect.
+Replication is built to cope with that. A copy that was only just made may not be on the disk yet, so before it opens the
+store a node [flushes every file that changed lately](../bugs/storage/files-found-at-start.md). That is not in the logged time.

@@ -26,3 +26,23 @@ journal can't go on without it.
 **A wrong guess.** Joins were first refused with `KAFKA_STORAGE_ERROR` when even the groups' room was gone. Java's consumer threw,
 but kcat went on waiting in silence, so joins were given `UNKNOWN_SERVER_ERROR`. That was wrong too: it is fatal to a Java consumer of the
 newer protocol, which then read nothing even once there was room. Joins and commits get `COORDINATOR_NOT_AVAILABLE`, and the node's log tells of the disk.
+
+## The rules in 0.4.0
+
+While space is scarce, a tenant may write if it stores less than half of what is left before full, or has grown by less than a
+sixteenth of that since the scarcity began. Each leader judges this for its own journals (`QuietReserve`). Data that expires is
+taken off, so a tenant that stays the same size goes on writing. One scarce disk among a journal's three refuses nobody,
+because the other two can go on without it. Refused batches get a retriable error. Reads, retention and rewriting go on at
+every stage.
+
+Dead letters that retention waits for pass every stage, since nothing can be freed before them (`DiskOverdraft`). On each leader, a tenant's may come to half of what is then left before the next stage, which is a third of what
+was there at first. That begins anew once there is more room than at first. An exhausted disk counts only half of what it keeps for rewriting. Short of exhaustion, each tenant has at least 2 MiB.
+
+If something else takes the last byte, reserve files
+are given up one by one, but for those that a whole checkpoint needs. One of those is lent to set a short undecided tail aside, since a replica can't follow until it has. If those run out too, flushes wait and are tried again ten times a second; a restart
+doesn't help until a few megabytes are freed. Any other failed write or flush stops the store for good.
+
+A follower with a full disk is left out of its in-sync sets, and is sent no entries unless the journal has no other second
+replica. So it asks its leaders where
+their partitions now start on disk, and frees what lies before that (`EarlyTrims`), until it has room to catch up. It asks every
+two seconds, or as seldom as once a minute if the answer is large (`TrimPollTimer`).

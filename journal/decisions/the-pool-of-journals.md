@@ -63,3 +63,27 @@ That is about a seventh more, so we kept ten quiet and five hot journals a node.
 
 A journal that holds history can't be retired by moving partitions, and journals' ids are dense. So the pool never shrinks. To keep it
 from growing with every replaced machine, a node that joins while there are journals to spare copies its share instead.
+
+## The rules in 0.4.0
+
+The quiet and hot ones are made with the cluster's first topic, and the group journals with its first group, so it doesn't matter
+in what order or how slowly the first nodes start. If fewer than three nodes run at that first group, absent ones get their copies when they return. A node that joins later gets its fifteen once no other has joined for five
+seconds, or after thirty at most. It gets them at once if a topic is created meanwhile.
+
+A shard never changes journal, so growth adds no group journals, and only spreads those that there are.
+
+- A topic of up to 8 partitions starts in one quiet journal. That is the present home of its tenant's newest such topic, unless the
+  tenant would then have more than 64 partitions there. Otherwise it is the emptiest journal.
+- A larger topic starts in equal groups of 3 to 8, in the emptiest journals. It has as many leaders as that allows, and gives them equal shares.
+- Partitions that are added to a topic join its last group if that stays within 8, and otherwise form new groups.
+- A node that leads more than its share of the load in [pinned](../../docs/internals/placement.md#fragile-writers) partitions is passed over, until the others have an eighth more partitions.
+- A journal that has no leader, or only one running copy, gets no new partitions while any other works.
+- Topics whose names have no dot, and so belong to `default`, are taken to be unrelated, and each goes to the emptiest journal.
+
+Each node replicates with four others (`FollowerRing`). The nodes that get their journals together stand in a ring in which
+racks alternate, as do hosts. Half of a node's journals are followed by the two nodes after it, and half by the two before. Few links then carry
+larger batches, and thirty nodes form only thirty sets of three, so three disks lost at random hold all the copies of some journal
+in 0.7% of cases. The price is that a dead node's journals fail over to four nodes, and are rebuilt from those four.
+`replication.width` changes the four, and [the journal](the-pool-of-journals.md) compares widths. Different hosts, and then racks, always come
+first. A node that joins alone takes its followers from the nodes that follow least, and may have only two. Repair and moves of
+group journals prefer a leader's own followers, but add others rather than overload them.

@@ -38,3 +38,21 @@ The policy rested 1 ms for every four files when it found nothing, which at 5 TB
 | Two markers looked up by prefix, instead of compiling a pattern for each name | 1,649, 1,874, 1,969 |
 
 Listing the directory is the largest part that is left. A node walks it once more to flush recent files, now with one call for each file instead of four; that wasn't timed. Subdirectories weren't needed.
+
+## The rules in 0.4.0
+
+Everything read from disk is verified first, and a page that the device can't read counts as one that fails that check.
+(For start-up, see [above](../../docs/internals/storage.md#starting).) A read stops before a bad or missing batch and reports its offsets, and the
+node copies them from another replica. A scrub reads everything at 4 MiB/s, which is 14 GiB an hour, or as much faster as ends a pass in five days. A new pass begins
+when the last has ended, but at most once an hour unless damage turns up. It notes its place every five minutes, and goes on from there after a restart. Still, on a large store
+damage that no consumer reads can go unnoticed for those five days. Each checkpoint verifies a part of the checkpoint files, and replaces them if they are damaged. While a damaged index is being rebuilt, reads that need the lost part fail, and can be retried.
+
+A record is also compared with the index entry that led to it, so a read gives only the replica, partition and offsets that
+it asked for. Batches from another node are compared with the request.
+
+**No file goes while it holds a live batch that has no other readable copy here**, since read errors can pass, and can
+strike all replicas at once. A damaged file is rewritten only when each of its live batches can be read, from it or from a
+mended copy. Until then it is kept (`KeptFiles`), dead bytes and all, and looked at again each second. If its table of
+contents is lost too, nobody knows what its gaps held. It then stays until an audit of all partitions has found no hole, and no
+batch that lies in a gap. The audit reports each of those until it is mended. A rebuild of the index comes back to a file
+that it couldn't read.

@@ -71,3 +71,35 @@ evened out in the model, even after they cooled. Now the rest move, and the abse
 **What is left.** Reads are not counted as load. A partition that goes home in the very moment when its topic is rehomed can be left behind. New
 topics can be born in a journal that is being emptied of a slow node, and then move again. A node that hovers at the limit
 now and then gives up one partition.
+
+## The rules in 0.4.0
+
+| a partition | when | goes to |
+|---|---|---|
+| turns hot | It costs 128 KiB a second for about 1.5 s, or as much in repeated bursts over 13 s. Partitions from 40 KiB a second count too, if together they cost their journal 1 MiB a second. A single burst shorter than a second never counts. | The hot journal whose nodes carry least, counting the moves just decided |
+| is on a busy node | The node leads or holds over 1.08 times the mean, and the move has clearly been worth making for 2 to 8 s. The more pieces a partition has, the more reason it needs, and from 28 it stays unless a node is saturated. | The same |
+| has cooled | It has averaged under 32 KiB a second for a minute. The wait doubles for each earlier return home that its pieces still show, up to eleven days. With more than 56 pieces it stays until some expire. | Its home, or the journal that the rest of its small topic is in by then |
+| is hot, and a replica is gone for good | The node has been away for longer than the grace period. A restart moves nothing. | Another hot journal |
+| is quiet, and the cluster has grown | See below. | A new home |
+
+A partition that an operator has moved to a hot journal is not sent home for ten minutes, unless the controller changes. Load
+can still move it, and a hot partition that is put in a quiet journal leaves again.
+
+A tenant that retains nothing has no pieces to show its returns. So the controller also keeps two minutes between a partition's returns
+home, and doubles that each time, up to 17 hours (`HomeReturns`). It forgets a partition an hour after that time is up.
+
+The policy stores nothing. A new controller learns everything from the next reports, and a hot journal's new leader starts its
+partitions' waits afresh. While a failure keeps any journal from its preferred leader, and for 20 s afterwards, loads mislead,
+so partitions move only for a change in some node's capacity.
+
+**Quiet journals and group journals never change leader because of traffic.** Their preferred leaders are evened out by count
+alone (`PreferredLeaderBalancer`).
+
+### After growth
+
+Once no journal has been added for 20 s, `TenantRehomer` goes through the catalog a little at a time, and moves
+tenants from full nodes to empty ones until none has more than about 1.03 times the mean. A tenant's partitions that share a
+home move together, unless they are very many. There is one batch at a time in the whole cluster, and at
+most two a second. A batch has a 400th of all partitions, or 100 for each node if that is less, but from 500 to 4,000. A partition that is away in a hot journal follows the rest of its topic when it cools. If the whole topic is away, or
+it has more than 8 partitions, its tenant waits for another round, which begins once half of such tenants are back. Without growth, a round begins only if a node
+has 100 partitions more than 1.25 times the mean, or 100 fewer than 0.6 times it, as after mass deletions. A failover changes none of these counts.

@@ -59,3 +59,18 @@ More is now detected. Bytes that were spoiled between a leader's check and its l
 
 In the simulator even small batches are lent, by `BufferLoans` itself. Released buffers are overwritten, and a body is gone the moment that it is committed. Three planted bugs use bytes after their release.
 It doesn't run real threads, so `CachedBodiesTest` races a reader against the cache. Its check for leaks found [an older one](../bugs/producers/a-closing-connection-kept-its-leftovers.md).
+
+## The rules in 0.4.0
+
+A batch under 4 KiB is an array. A larger one from a socket has only its header on the heap. Its `BatchBody` has one owner at a time.
+
+| while it is | it lies in | if that memory is needed sooner |
+|---|---|---|
+| checked, queued, and appended but not yet flushed | the buffer that it arrived in, which its loop lends it (`BufferLoans`) | it is moved to the heap |
+| flushed and uncommitted | the cache | it is moved to the heap |
+| committed | the cache, from which a follower that is behind is sent it, until the ring comes round | it is gone, and a message that still names it is dropped |
+
+The engine only reserves a body's addresses, unless 4 MiB are unflushed already. A flush or a reader that meets unfilled ones fills them first.
+
+Only an owner releases memory, and whoever holds a batch may keep it or drop it. A body's checksum is taken once, on arrival. Those of its log record
+and its frames are derived from that, so bytes that are spoiled inside a node are refused by its followers.

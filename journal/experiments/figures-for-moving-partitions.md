@@ -78,3 +78,18 @@ Six four-core machines, 10 ms round trips, one flooding partition, at 92e288ee. 
 - The differential test ran an unbroken hour at f895adf: 401,987 requests, 142,589 moves and no difference.
 - Six separate machines at 27e10402 had eleven power cuts, which drop unflushed writes, during 400 s of `bin/faults record --thorough`. There were 636,026 acknowledged
   writes, 2,772 moves and 14,133 reads of old pieces, and one partition moved 903 times. Every promise was kept.
+
+## Summary
+
+These figures are for 30 nodes and 150,000 partitions. `bin/placement clump`, `churn` and `growth` repeat the first four rows.
+[The journal](figures-for-moving-partitions.md) has every run, including those on machines that were slow.
+
+| | busiest node ÷ the mean, in bytes sent | |
+|---|---|---|
+| All 300 hot partitions start in ten journals | 1.07, a minute later | They leave in 3 to 8 s, and nothing is copied. |
+| New tenants are hot every 30 s | 1.24 | Each tenant is back on one leader within ten minutes of cooling. |
+| The same 130 tenants take those turns | 1.16 | No partition has more than 9 pieces after half an hour. |
+| Three nodes become thirty | 1.13 | Partitions are evenly led after three minutes. |
+
+A quiet tenant now needs two connections rather than ten. On four-core virtual machines at their limit, with every tenant on its own connections,
+that takes the median quiet acknowledgement from between 50 and 80 ms to between 23 and 46.

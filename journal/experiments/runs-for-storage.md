@@ -81,3 +81,18 @@ had the generator's default connections and Zipf exponent.)
 
 **Full disks**, with `storage.py full DIR --set disk.max.bytes=1500000000 --rate 60000 --seconds 50`: each node filled 25 to 30
 times, writes were refused retriably, all 3,000,548 messages were verified, and every node ended in sync.
+
+## Summary of the builds before 27be2b82
+
+These figures are from builds before release 27be2b82. Three nodes and the generator of [`benchmarks/storage.py`](../../benchmarks/storage.py) shared one eight-core virtual machine and one disk,
+and each node held 150,000 partitions. [The journal](runs-for-storage.md) has every run, with its build.
+
+| `storage.py` | result |
+|---|---|
+| `mix DIR --rate 100000 --retention 30 --seconds 121` | A node used 4.5 GB for 3.3 GB of unexpired messages. Rewriting added 4% to what it wrote, and the index and checkpoints 5% |
+| `restart DIR DIR2 DIR --rate 100000 --gigabytes 1 9.7` | Recovery after a kill took 105 to 210 ms, and 60 to 126 ms with a tenth of the partitions. That leaves out [flushing recent files](../../docs/internals/storage.md#starting), which took 76 ms for 400 and 1.3 s for 8,000 |
+| `backlog DIR --seconds 40 --rate 40000` | 3,000 consumers that caught up together multiplied the producers' quiet p99 by 1.0 to 2.5. On four cores, at a quarter of the rate, it was 2.4 to 4.2, which **misses the aim of 2** |
+| `rebuild DIR --gigabytes 2 --rate 50000 --seconds 70` | An empty node copied 2.6 GB and was in sync after 27 s, under the default limit of 100 MiB/s |
+| `full DIR --set disk.max.bytes=1500000000 --rate 60000 --seconds 50` | Each node filled 25 to 30 times, and all three million messages were verified |
+
+A store with the 150,000 files of 5 TB opens in 1.6 to 2.0 s (`LargeStoreBenchmark`: small files, a warm directory cache, a new JVM, three runs).

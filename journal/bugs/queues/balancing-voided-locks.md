@@ -36,3 +36,9 @@ A leader whose replica is being moved doesn't decline. Until an upgrade is final
 **Cost.** Queues with long jobs aren't spread over nodes. A job whose worker dies during a restart comes only when its lock would have ended.
 
 **Tests.** `LocksAcrossMovesTest`, and `QueuesTest.stuckMessage…` with its first workload. The simulator's checker now refuses a second delivery under a lock unless some journal's epoch has changed.
+
+## The rules in 0.4.0
+
+Balancing never voids a [worker's lock](../../../docs/use/queues.md#restarts-and-moves). Before a partition or a journal goes to another node, its leader stops deliveries and waits 1.9 s for the locks that are out (`Drains`).
+If some remain, it declines, and tells the controller. That treats the partition as pinned for ten minutes, or makes the leader the journal's preferred one again and picks other journals (`Stays`).
+`leader.moves.enable` doesn't override this. A leader declines a handover only if it has been the preferred one and keeps its replica, so a restarted node always gets its journals back.
