@@ -30,7 +30,7 @@ from collections import namedtuple
 from contextlib import ExitStack
 from pathlib import Path
 
-from rig import minio, nodes
+from rig import hogs, minio, nodes
 from rig.generator import Generator
 from rig.machines import Machines
 
@@ -239,10 +239,10 @@ def slow_disk(peak, name, seconds, millis):
 
 
 def half_cpu(peak, name, seconds):
-    loop = ["timeout", seconds, "sh", "-c", "while :; do :; done"]
-    cores = peak.cores_by_node[peak.node(name) - 1]
-    for process in [subprocess.Popen([*nodes.pinned([core]), *loop], start_new_session=True) for core in cores]:
-        process.wait()
+    """An ordinary busy loop would take far more than half, where Linux shares cores by session."""
+    hogs.require_permission()
+    with hogs.hogs(peak.cores_by_node[peak.node(name) - 1], part=1 / 2):
+        time.sleep(int(seconds))
 
 
 def surge(peak, rate, seconds):

@@ -1,4 +1,4 @@
-"""Takes about a third of each of some cores, in bursts that nothing can interrupt, as a busy host or a virtual network does."""
+"""Takes a part of each of some cores, in bursts that nothing can interrupt, as a busy host or a virtual network does."""
 
 import os
 import random
@@ -12,12 +12,12 @@ BURST_SECONDS = 300e-6
 
 def require_permission():
     if subprocess.run(["chrt", "--fifo", "1", "true"], check=False).returncode:
-        sys.exit("taking a third of each core needs real-time priority: run as root")
+        sys.exit("taking a part of each core needs real-time priority: run as root")
 
 
 @contextmanager
-def hogs(cores):
-    command = ["chrt", "--fifo", "1", sys.executable, __file__, str(os.getpid())]
+def hogs(cores, part=1 / 3):
+    command = ["chrt", "--fifo", "1", sys.executable, __file__, str(os.getpid()), str(part)]
     processes = [subprocess.Popen(["taskset", "-c", str(core), *command]) for core in cores]
     try:
         yield
@@ -27,13 +27,14 @@ def hogs(cores):
             process.wait()
 
 
-def hog(parent):
+def hog(parent, part):
+    rest = BURST_SECONDS * (1 - part) / part
     while os.getppid() == parent:
         until = time.monotonic() + BURST_SECONDS
         while time.monotonic() < until:
             pass
-        time.sleep(random.uniform(BURST_SECONDS, 3 * BURST_SECONDS))
+        time.sleep(random.uniform(0.5 * rest, 1.5 * rest))
 
 
 if __name__ == "__main__":
-    hog(int(sys.argv[1]))
+    hog(int(sys.argv[1]), float(sys.argv[2]))
