@@ -59,8 +59,13 @@ final class ReplySamples {
                     .get()
                     .filter(info ->
                             nowNanos - sample.nanos() < RECENT_NANOS || info.undeliveredBytes() > BYTES_PER_SAMPLE / 4)
-                    .ifPresentOrElse(info -> queues.add(info.queueMicros()), () -> drop(sample));
+                    .ifPresentOrElse(info -> queues.add(queueMicros(info)), () -> drop(sample));
         }
         return queues.build();
+    }
+
+    /** A client that is short of CPU acknowledges late too, and its round trips show that long afterwards. But a queue holds bytes. */
+    private static long queueMicros(TcpInfo info) {
+        return info.undeliveredBytes() > 0 ? info.queueMicros() : 0;
     }
 }

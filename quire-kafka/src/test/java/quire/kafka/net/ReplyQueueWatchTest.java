@@ -17,8 +17,8 @@ class ReplyQueueWatchTest {
     @Test
     void aQueueThatMostBytesMeetIsReportedThoughTheyAreSpreadOverLoopsAndSmallReplies() {
         for (int reply = 0; reply < 1500; reply++) {
-            send(first, 1000, 40_000, 0);
-            send(second, 1000, 40_000, 0);
+            send(first, 1000, 40_000, 1000);
+            send(second, 1000, 40_000, 1000);
         }
 
         assertThat(seesQueueAfterMinutes(0)).isTrue();
@@ -26,15 +26,22 @@ class ReplyQueueWatchTest {
 
     @Test
     void oneClientBehindAThinLinkIsNoSignOfAFullNode() {
-        send(first, 2 << 20, 100, 0);
-        send(second, 512 << 10, 900_000, 0);
+        send(first, 2 << 20, 100, 1000);
+        send(second, 512 << 10, 900_000, 1000);
 
         assertThat(seesQueueAfterMinutes(0)).isFalse();
     }
 
     @Test
     void aQueueIsNotPutDownToClientsThatAreSentLittle() {
-        send(first, 1 << 20, 40_000, 0);
+        send(first, 1 << 20, 40_000, 1000);
+
+        assertThat(seesQueueAfterMinutes(0)).isFalse();
+    }
+
+    @Test
+    void aClientThatWasLateToAcknowledgeWhatItNowHasIsNoSignOfAQueue() {
+        send(first, 4 << 20, 12_000, 0);
 
         assertThat(seesQueueAfterMinutes(0)).isFalse();
     }
@@ -44,7 +51,7 @@ class ReplyQueueWatchTest {
         send(first, 50 << 20, 40_000, 1 << 20);
         assertThat(seesQueueAfterMinutes(60)).isTrue();
 
-        send(first, 50 << 20, 40_000, 0);
+        send(first, 50 << 20, 40_000, 1000);
         assertThat(seesQueueAfterMinutes(61)).isFalse();
     }
 
