@@ -37,7 +37,7 @@ class SlowNodeTest {
         cluster.replaceController();
         cluster.run(100);
         assertThat(cluster.handovers).isEmpty();
-        assertThat(cluster.moves()).as("trials on five nodes").hasSizeLessThan(25);
+        assertThat(cluster.moves()).as("trials on five nodes").hasSizeLessThan(5);
         assertThat(cluster.traffic.speeds.keySet()).allMatch(cluster::isRelieved);
     }
 

@@ -19,6 +19,7 @@ final class NodeCapacity {
     static final double ON_TIME = 1.2;
 
     static final double LATE = 1.75;
+    static final double FAR_LATER = 2.5;
     static final double LATEST = 4;
 
     private static final double SMOOTHING = 0.3;
@@ -30,6 +31,11 @@ final class NodeCapacity {
     private static final int HALF = 50;
     private static final int LEAST = 5;
     private static final int STEP = 10;
+
+    /** A node that is known to be weak gains only this part at a step, unless it is so much quicker than its peers that it must have healed. */
+    private static final double WARY_STEP = 0.1;
+
+    private static final double QUICK = 0.9;
     private static final double STEP_SECONDS = 2;
 
     /** In shares. A trial that is further ahead of the load than this has shown nothing yet, and slows down. */
@@ -42,6 +48,9 @@ final class NodeCapacity {
 
     /** A trial has been passed after so long, and the node's next trouble is a new one. */
     private static final double TRIAL_SECONDS = 60;
+
+    /** A node that has failed many trials isn't taken to be sound so soon. */
+    private static final double REMEMBERED_PAUSES = 8;
 
     /** A node that still carries so much of what it did at the last cut has been unable to shed. */
     private static final double UNSHED = 0.85;
@@ -60,6 +69,10 @@ final class NodeCapacity {
     private int percent;
     private boolean isSaturated;
     private boolean isStuck;
+
+    /** It has failed a trial, or may have under an earlier controller. */
+    private boolean isKnownWeak;
+
     private double lateness = 1;
     private double lateSeconds;
     private double onTimeSeconds;
@@ -76,6 +89,7 @@ final class NodeCapacity {
     NodeCapacity(int node, Strain known) {
         this.node = node;
         this.percent = Math.clamp(known.capacityPercent(), LEAST, FULL);
+        this.isKnownWeak = percent < FULL;
     }
 
     /**
@@ -88,7 +102,8 @@ final class NodeCapacity {
         double latest = Math.min(Arrays.stream(ratios).max().orElse(1), LATEST);
         lateness += SMOOTHING * (latest - lateness);
         secondsSinceRaise += seconds;
-        if (percent == FULL && !isOnTrial()) {
+        // The load may come long after the figure has been raised.
+        if (percent == FULL && secondsSinceRaise > TRIAL_SECONDS + REMEMBERED_PAUSES * pauseSeconds) {
             forgetTrials();
         }
         if (isLate()) {
@@ -110,7 +125,8 @@ final class NodeCapacity {
         double wait = percent == pausePercent ? pauseSeconds : isOnTrial() ? STEP_SECONDS : FIRST_PAUSE_SECONDS;
         if (percent < FULL && onTimeSeconds >= wait) {
             secondsSinceRaise = 0;
-            set(percent < pausePercent ? Math.min(percent + STEP, pausePercent) : percent + STEP, "keeps up");
+            int step = isKnownWeak && lateness > QUICK ? (int) Math.ceil(WARY_STEP * percent) : STEP;
+            set(percent < pausePercent ? Math.min(percent + STEP, pausePercent) : percent + step, "keeps up");
         }
     }
 
@@ -119,15 +135,16 @@ final class NodeCapacity {
     }
 
     private void cut(double carried, Cause cause) {
+        // Such a node is only just over its limit, which halving would lose sight of.
+        boolean stepsBack = isKnownWeak && !isSaturated && lateness < FAR_LATER;
         isStuck = isSaturated && carried >= UNSHED * carriedAtCut;
         isSaturated = true;
         carriedAtCut = carried;
         // What it sheds takes some seconds to show in its delays.
         lateSeconds = -LASTING_SECONDS / 2;
         if (cause != Cause.ONE_PARTITION) {
-            lower(
-                    (int) (HALF * (cause == Cause.MORE_LOAD ? carried : Math.min(1, carried))),
-                    "is later than its peers");
+            double shares = cause == Cause.MORE_LOAD ? carried : Math.min(1, carried);
+            lower((int) (stepsBack ? percent / (1 + 2 * WARY_STEP) : HALF * shares), "is later than its peers");
         }
     }
 
@@ -139,10 +156,11 @@ final class NodeCapacity {
 
     private void lower(int most, String reason) {
         // A node that is only just too weak for its last step may take minutes to show it.
-        boolean hasFailedTrial = isOnTrial() || (percent > Math.max(pausePercent, cutPercent) && percent < FULL);
+        boolean hasFailedTrial = isOnTrial() || (percent > Math.max(pausePercent, cutPercent) && (percent < FULL || isKnownWeak));
         set(Math.min(percent, most), reason);
         cutPercent = percent;
         if (hasFailedTrial) {
+            isKnownWeak = true;
             pausePercent = percent;
             pauseSeconds = Math.min(2 * pauseSeconds, LONGEST_PAUSE_SECONDS);
         }
@@ -174,6 +192,7 @@ final class NodeCapacity {
 
     private void forgetTrials() {
         secondsSinceRaise = TRIAL_SECONDS;
+        isKnownWeak = false;
         pausePercent = 0;
         pauseSeconds = FIRST_PAUSE_SECONDS;
     }
