@@ -23,6 +23,7 @@ import quire.protocol.NodeReport.Delay;
  * @param areRepliesQueued whether it sends clients much, and that has lately met a queue in the network
  * @param flushedBytes rises with each flush; 0 if it isn't told
  * @param flushMicros how long its latest flushes took
+ * @param isHoldingBack whether busy tenants are waiting, since its quiet writes are late
  */
 public record Vitals(
         List<Echoes> echoes,
@@ -37,7 +38,8 @@ public record Vitals(
         @Since(2) long cpuWaitMicros,
         @Since(2) boolean areRepliesQueued,
         @Since(2) long flushedBytes,
-        @Since(2) long flushMicros) {
+        @Since(2) long flushMicros,
+        @Since(3) boolean isHoldingBack) {
 
     /**
      * @param micros their round trips, in all
@@ -71,7 +73,8 @@ public record Vitals(
                 .int64(cpuWaitMicros)
                 .bool(areRepliesQueued)
                 .int64(flushedBytes)
-                .int64(flushMicros);
+                .int64(flushMicros)
+                .bool(isHoldingBack);
     }
 
     static Vitals read(ByteReader in) {
@@ -88,6 +91,7 @@ public record Vitals(
                 in.int64(),
                 in.bool(),
                 in.int64(),
-                in.int64());
+                in.int64(),
+                in.bool());
     }
 }

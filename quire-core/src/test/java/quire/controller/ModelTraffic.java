@@ -38,6 +38,12 @@ final class ModelTraffic {
     private static final double EXPIRY_SECONDS = 8;
     private static final double USUAL_UTILISATION = 0.2;
 
+    /** A node that is so busy has a queue of 25 ms. */
+    private static final double BUSY_AT_AIM = 0.88;
+
+    /** What a node of the usual speed takes to work through the smallest windows. */
+    private static final double LEAST_WINDOW_MICROS = 12_000;
+
     /** What each hot partition's writes cost a second. */
     final Map<Long, Double> rates = new LinkedHashMap<>();
 
@@ -71,6 +77,9 @@ final class ModelTraffic {
     /** Whether a full node accepts only what it can carry. The rest then waits in the producers, where no meter sees it. */
     boolean holdsBack;
 
+    /** Whether leaders hold back sooner, so that queues stay short. They can't where the smallest window is still too much. */
+    boolean keepsAim;
+
     private record Leader(int epoch, JournalLoadMeter meter) {}
 
     private final ClusterState state;
@@ -82,6 +91,9 @@ final class ModelTraffic {
     private final Map<Long, Double> backlogs = new HashMap<>();
     private double[] led = new double[0];
     private double[] held = new double[0];
+
+    /** What each node has accepted in this tick, in the terms of {@link #work}. */
+    private double[] acceptedWork = new double[0];
 
     ModelTraffic(ClusterState state, Random random) {
         this.state = state;
@@ -158,7 +170,8 @@ final class ModelTraffic {
             led[row.leader()] += offered / mean;
             row.replicas().forEach(node -> held[node] += offered / mean / JournalRow.COPIES);
         });
-        rates.keySet().forEach(this::write);
+        acceptedWork = new double[led.length];
+        rates.keySet().forEach(partition -> write(partition, mean));
         for (int node = 0; node < held.length; node++) {
             // Nodes are made busier by more bytes.
             double rate = held[node] * mean * JournalRow.COPIES * utilisation / USUAL_UTILISATION
@@ -166,7 +179,7 @@ final class ModelTraffic {
                     + (replaying.contains(node) ? 1e8 : 0)
                     + (filledByClients.contains(node) ? 1e10 : 0);
             if (holdsBack) {
-                rate = 3 * (held[node] + led[node]) * mean / Math.max(1, busy(node));
+                rate = 3 * (held[node] + led[node]) * mean * (keepsAim ? acceptedPart(node) : 1 / Math.max(1, busy(node)));
             }
             carriedBytes.merge(node, (long) (rate / Ticks.PER_SECOND), Long::sum);
         }
@@ -179,20 +192,35 @@ final class ModelTraffic {
         return rate + Math.min(rate, backlogs.getOrDefault(partition, 0.0));
     }
 
-    private void write(long partition) {
+    private void write(long partition, double mean) {
         Route route = routeOf(partition);
         double accepted = offered(partition);
         if (holdsBack) {
-            double fullest = 1;
-            for (Member member : state.topology().journal(route.journal()).inSync()) {
-                fullest = Math.max(fullest, busy(member.node()));
+            JournalRow row = state.topology().journal(route.journal());
+            accepted /= excess(row);
+            acceptedWork[row.leader()] += work(accepted / mean, 0);
+            for (int node : row.replicas()) {
+                acceptedWork[node] += work(0, accepted / mean / JournalRow.COPIES);
             }
-            accepted /= fullest;
             double rate = Objects.requireNonNull(rates.get(partition));
             double backlog = backlogs.getOrDefault(partition, 0.0) + (rate - accepted) / Ticks.PER_SECOND;
             backlogs.put(partition, Math.clamp(backlog, 0, EXPIRY_SECONDS * rate));
         }
         meter(route.journal()).written(route.pieceId(), (int) (accepted * noise() / Ticks.PER_SECOND));
+    }
+
+    /** What the journal is offered, as a multiple of what it accepts. */
+    private double excess(JournalRow row) {
+        double fullest = row.inSync().stream().mapToDouble(member -> busy(member.node())).max().orElse(0);
+        return Math.max(1, keepsAim ? fullest / BUSY_AT_AIM : fullest);
+    }
+
+    private double acceptedPart(int node) {
+        return acceptedWork[node] == 0 ? 1 : acceptedWork[node] / work(led[node], held[node]);
+    }
+
+    private boolean isHoldingBack(int node) {
+        return holdsBack && state.topology().journals().stream().anyMatch(row -> row.leader() == node && excess(row) > 1);
     }
 
     /** Of the partition that is furthest behind. */
@@ -264,7 +292,8 @@ final class ModelTraffic {
                 0,
                 queueMicros > 0,
                 0,
-                0);
+                0,
+                isHoldingBack(node));
     }
 
     private void race(JournalRow row, double[] delays, List<Delay> races) {
@@ -298,13 +327,23 @@ final class ModelTraffic {
 
     /** A queue's: short until the node is nearly full. Past that, producers are held back, and it grows little more. */
     private double delayMicros(int node) {
+        if (keepsAim) {
+            double queued = 3000 / Math.max(0.02, 1 - busy(node) * acceptedPart(node));
+            double least = busy(node) > BUSY_AT_AIM ? LEAST_WINDOW_MICROS / speeds.getOrDefault(node, 1.0) : 0;
+            return Math.max(queued, least) * noise();
+        }
         boolean isFull = replaying.contains(node) || (narrow.contains(node) && held(node) > 0);
         return 3000 / Math.max(0.02, isFull ? 0 : 1 - busy(node)) * noise() * (holdsBack ? Math.max(1, busy(node)) : 1);
     }
 
-    /** Leading is three fifths of the work. A node that hardly runs is busy with nothing to do. */
+    /** With all that it is offered. A node that hardly runs is busy with nothing to do. */
     double busy(int node) {
-        return utilisation * Math.max(0.1, 0.6 * led(node) + 0.4 * held(node)) / speeds.getOrDefault(node, 1.0);
+        return utilisation * Math.max(0.1, work(led(node), held(node))) / speeds.getOrDefault(node, 1.0);
+    }
+
+    /** Leading is three fifths of it. */
+    private static double work(double led, double held) {
+        return 0.6 * led + 0.4 * held;
     }
 
     private double noise() {

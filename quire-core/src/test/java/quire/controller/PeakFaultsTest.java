@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -21,7 +23,7 @@ import quire.model.metadata.NodeHealth;
 
 /**
  * Seeded faults against the balancer, at two thirds of what the nodes sustain. The nodes differ in speed, and one that is full holds its
- * producers back. {@code -Dpeak.seeds=N} runs more seeds.
+ * producers back. {@code -Dpeak.seeds=N} runs more seeds. With the second sixteen, leaders keep their followers' queues short.
  */
 @Execution(ExecutionMode.CONCURRENT)
 class PeakFaultsTest {
@@ -29,7 +31,7 @@ class PeakFaultsTest {
     private static final int RECOVERY_SECONDS = 60;
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("peak.seeds", 16));
+        return IntStream.range(0, Integer.getInteger("peak.seeds", 32));
     }
 
     @ParameterizedTest
@@ -68,7 +70,7 @@ class PeakFaultsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3})
+    @ValueSource(ints = {0, 1, 2, 3, 16, 17, 18, 19})
     void aNodeThatIsFarWeakerShedsLoadEvenInAFullCluster(int seed) {
         var run = new Run(seed);
         run.multiplyLoad(2.3);
@@ -80,6 +82,28 @@ class PeakFaultsTest {
 
         assertThat(run.traffic.led(1)).isLessThan(0.7 * run.traffic.led(2));
         assertThat(run.cluster.isRelieved(1)).isTrue();
+    }
+
+    /** Each host takes another part of its machine's CPU every few seconds, so some node is always the latest. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 16, 17})
+    void overloadedNodesThatTakeTurnsAtBeingSlowKeepTheirShares(int seed) {
+        var run = new Run(seed, 30);
+        run.multiplyLoad(1.6);
+
+        Set<Integer> cut = new HashSet<>();
+        for (int second = 0; second < 180; second++) {
+            for (int node = 0; node < run.nodes; node++) {
+                if (second == 0 || run.random.nextInt(15) == 0) {
+                    run.traffic.speeds.put(node, run.random.nextDouble(0.65, 1.1));
+                }
+            }
+            run.cluster.run(1);
+            IntStream.range(0, run.nodes).filter(run.cluster::isRelieved).forEach(cut::add);
+        }
+
+        assertThat(cut).isEmpty();
+        assertThat(run.cluster.handovers).isEmpty();
     }
 
     /** Nothing may make a fragile client change nodes, so the node can shed only what it follows. */
@@ -143,13 +167,18 @@ class PeakFaultsTest {
         private final int[] capacities;
 
         Run(int seed) {
+            this(seed, List.of(6, 6, 9, 15).get(seed % 4));
+        }
+
+        Run(int seed, int nodes) {
+            this.nodes = nodes;
             random = new Random(1_000_003L * seed);
-            nodes = List.of(6, 6, 9, 15).get(seed % 4);
             cluster = new ModelCluster(nodes, 600, seed);
             traffic = cluster.traffic;
             IntStream.range(0, nodes).forEach(node -> traffic.speeds.put(node, random.nextDouble(0.9, 1.25)));
             traffic.holdsBack = true;
-            traffic.heat(BalancingTest.hotSet(cluster, 0, 600).subList(0, 12 * nodes), 0.5, 5e7 * nodes);
+            traffic.keepsAim = seed / 16 % 2 == 1;
+            traffic.heat(BalancingTest.hotSet(cluster, 0, 600).subList(0, Math.min(12 * nodes, 240)), 0.5, 5e7 * nodes);
             cluster.run(20);
             traffic.utilisation = UTILISATION;
             cluster.run(60);

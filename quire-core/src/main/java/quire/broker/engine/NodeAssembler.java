@@ -145,8 +145,8 @@ final class NodeAssembler {
         var history = new HistoryReader(self, host, localPieces, backlogReads, evicted, cluster, calls);
 
         quarantined = new QuarantinedReplicas(store, new Salvage(store, catalog));
-        var quietWindow = InFlightWindow.forQuietJournals(config.windowBytes());
-        var hotWindow = InFlightWindow.forHotJournals(config.windowBytes());
+        var quietWindow = new InFlightWindow(config.windowBytes(), background.quietDelay());
+        var hotWindow = new InFlightWindow(config.windowBytes(), background.quietDelay());
         var spaceAdmission = new SpaceAdmission(
                 self,
                 cluster,
@@ -226,7 +226,7 @@ final class NodeAssembler {
                 services,
                 this::onMetadata);
         var neighbours = new NeighbourProbes(self, host, cluster::topology, host::elapsedNanos);
-        var vitals = new VitalsMonitor(host, cluster, store, neighbours, delays, journals);
+        var vitals = new VitalsMonitor(host, cluster, store, neighbours, delays, journals, background);
         heartbeat = new HeartbeatResponder(
                 messenger,
                 cluster,

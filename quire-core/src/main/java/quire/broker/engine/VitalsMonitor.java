@@ -8,6 +8,7 @@ import quire.broker.journal.HostedJournals;
 import quire.broker.link.NeighbourProbes;
 import quire.broker.status.FollowerDelays;
 import quire.model.Ticks;
+import quire.model.budget.BackgroundBudget;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.NodeCondition;
 import quire.protocol.NodeReport;
@@ -28,6 +29,7 @@ final class VitalsMonitor implements NodeService {
     private final NeighbourProbes probes;
     private final FollowerDelays delays;
     private final HostedJournals journals;
+    private final BackgroundBudget budget;
     private long tick;
     private long tickNanos;
     private double secondsPerTick = TICK_SECONDS;
@@ -47,13 +49,15 @@ final class VitalsMonitor implements NodeService {
             Store store,
             NeighbourProbes probes,
             FollowerDelays delays,
-            HostedJournals journals) {
+            HostedJournals journals,
+            BackgroundBudget budget) {
         this.host = host;
         this.cluster = cluster;
         this.store = store;
         this.probes = probes;
         this.delays = delays;
         this.journals = journals;
+        this.budget = budget;
     }
 
     @Override
@@ -124,6 +128,7 @@ final class VitalsMonitor implements NodeService {
                 host.cpuWaitMicros(),
                 host.areRepliesQueued(),
                 loggedBytes,
-                host.flushMicros());
+                host.flushMicros(),
+                budget.isOverloaded() && cluster.versions().allows(3));
     }
 }

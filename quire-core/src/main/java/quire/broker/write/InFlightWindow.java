@@ -2,6 +2,7 @@ package quire.broker.write;
 
 import java.util.HashMap;
 import java.util.Map;
+import quire.model.budget.QuietDelay;
 import quire.model.entry.BatchBytes;
 
 /**
@@ -26,17 +27,9 @@ public final class InFlightWindow {
     private long totalCost;
     private long largeCost;
 
-    private InFlightWindow(int maxBytes, WindowSize size) {
+    public InFlightWindow(int maxBytes, QuietDelay quietDelay) {
         this.maxBytes = maxBytes;
-        this.size = size;
-    }
-
-    public static InFlightWindow forQuietJournals(int maxBytes) {
-        return new InFlightWindow(maxBytes, new QuietWindowSize(maxBytes));
-    }
-
-    public static InFlightWindow forHotJournals(int maxBytes) {
-        return new InFlightWindow(maxBytes, new HotWindowSize(maxBytes));
+        this.size = new WindowSize(maxBytes, quietDelay);
     }
 
     public static int costOf(BatchBytes batch) {
@@ -50,18 +43,18 @@ public final class InFlightWindow {
 
     /**
      * A tenant with nothing in the window always has room for one batch. Others may use their limit while the
-     * window has room, and an equal share of it once it is full. A refusal tells the size that more is wanted.
+     * window has room, and an equal share of it once it is full.
      */
     boolean hasRoomFor(String tenant) {
         int[] cost = costByTenant.get(tenant);
         if (cost == null) {
             return true;
         }
-        int total = size.totalBytes();
-        if (cost[0] < size.tenantBytes() && (totalCost < total || cost[0] < total / costByTenant.size())) {
+        int total = size.sharedBytes();
+        if (cost[0] < size.bytes() / 2 && (totalCost < total || cost[0] < total / costByTenant.size())) {
             return true;
         }
-        size.onHeldBack(cost[0]);
+        size.onHeldBack();
         return false;
     }
 
@@ -74,9 +67,20 @@ public final class InFlightWindow {
         return cost > LARGE_COST;
     }
 
-    /** A large batch needs this besides its tenant's room. Journals take turns at it. */
-    boolean hasRoomForLarge(WindowTurns.Journal journal) {
-        return largeTurns.mayTake(ANY_TENANT, journal, largeCost < maxBytes);
+    /**
+     * A large batch needs this besides its tenant's room, or one of each busy tenant would keep the window from closing.
+     * Journals take turns at it.
+     *
+     * @param journalCost what its journal would then have in the window
+     */
+    boolean hasRoomForLarge(WindowTurns.Journal journal, int journalCost) {
+        if (journalCost <= size.journalBytes() && largeCost < maxBytes) {
+            return true;
+        }
+        if (largeCost >= size.bytes()) {
+            size.onHeldBack();
+        }
+        return largeTurns.mayTake(ANY_TENANT, journal, largeCost < size.bytes());
     }
 
     public void take(String tenant, int cost) {
@@ -90,11 +94,6 @@ public final class InFlightWindow {
         totalCost -= cost;
         largeCost -= isLarge(cost) ? cost : 0;
         size.onRelease(cost);
-    }
-
-    /** @param delayNanos how long a batch in a quiet journal took from its admission to its commit */
-    public void onCommit(long delayNanos) {
-        size.onCommit(delayNanos);
     }
 
     public void tick() {

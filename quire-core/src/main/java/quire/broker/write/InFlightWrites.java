@@ -61,8 +61,8 @@ final class InFlightWrites {
         return window.hasRoomFor(tenant, journal);
     }
 
-    boolean hasRoomForLarge(WindowTurns.Journal journal) {
-        return window.hasRoomForLarge(journal);
+    boolean hasRoomForLarge(WindowTurns.Journal journal, int cost) {
+        return window.hasRoomForLarge(journal, appendedCost + cost);
     }
 
     boolean isWithinTenantsLimit(ProducedBatch write) {

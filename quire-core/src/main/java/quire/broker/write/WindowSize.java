@@ -1,20 +1,91 @@
 package quire.broker.write;
 
-/** Decides how much an {@link InFlightWindow} admits. */
-interface WindowSize {
-    /** The most for one tenant. */
-    int tenantBytes();
+import quire.model.Ticks;
+import quire.model.budget.QuietDelay;
+
+/**
+ * How much an {@link InFlightWindow} admits. No fixed size will do: where commits take 50 ms busy tenants need megabytes
+ * to keep up, while on a full disk or CPU those same megabytes are what a quiet write would wait behind.
+ *
+ * <p>So it shrinks while quiet writes keep missing their {@linkplain QuietDelay aim}, and grows while they meet it.
+ * See journal/decisions/holding-hot-tenants-back.md.
+ */
+final class WindowSize {
+    /** A machine that stalls now and then makes commits late too. That calls for more room, to make up what gathered meanwhile. */
+    private static final int STANDING_TICKS = 3;
+
+    /**
+     * If quiet writes stay late for so long, though the window is soon at its least, busy tenants aren't the cause, and mustn't fall
+     * behind for good. So they get the usual size for twice as long, and then it is tried again.
+     */
+    private static final int TRIAL_TICKS = 3 * Ticks.PER_SECOND;
+
+    private static final double CUT = 0.7;
+    private static final double GROWTH = 1.125;
+
+    /** So much keeps any ordinary path full. More would only wait for a link in order, where tenants can't take turns. */
+    private static final double TICKS_OF_COMMITS = 2.5;
+
+    private static final int LEAST_PATH_BYTES = 1 << 20;
+
+    /** Slow enough to ride out a stall. */
+    private static final double FADING = 0.9;
+
+    private final int maxBytes;
+    private final int usualBytes;
+    private final int leastBytes;
+    private final QuietDelay quietDelay;
+    private int bytes;
+    private int lateTicks;
+    private long releasedInTick;
+    private double pathBytes;
+
+    WindowSize(int maxBytes, QuietDelay quietDelay) {
+        this.maxBytes = maxBytes;
+        this.usualBytes = maxBytes / 4;
+        this.leastBytes = maxBytes / 32;
+        this.quietDelay = quietDelay;
+        this.bytes = usualBytes;
+    }
+
+    /** For large batches together. One tenant may have half as much. */
+    int bytes() {
+        return bytes;
+    }
 
     /** Beyond this, each tenant has only an equal share of it. */
-    int totalBytes();
+    int sharedBytes() {
+        return (int) Math.min(bytes, Math.max(LEAST_PATH_BYTES, pathBytes));
+    }
 
-    /** A tenant that holds so much has been refused more. */
-    void onHeldBack(int heldBytes);
+    /** What a journal may have in large batches whatever the others hold, so that those which have stalled don't stop it. */
+    int journalBytes() {
+        return bytes < usualBytes ? 0 : bytes / 4;
+    }
 
-    void onRelease(int cost);
+    void onHeldBack() {
+        quietDelay.noteHeldBack(bytes > leastBytes);
+    }
 
-    /** @param delayNanos how long a batch in a quiet journal took from its admission to its commit */
-    void onCommit(long delayNanos);
+    void onRelease(int cost) {
+        releasedInTick += cost;
+        pathBytes = Math.max(pathBytes, releasedInTick * TICKS_OF_COMMITS);
+    }
 
-    void tick();
+    void tick() {
+        double factor = switch (quietDelay.verdict()) {
+            case LATE -> ++lateTicks >= STANDING_TICKS ? CUT : 1;
+            case UNKNOWN -> 1;
+            case ON_TIME, IDLE -> {
+                lateTicks = 0;
+                yield GROWTH;
+            }
+        };
+        // Room that nobody uses would be the next flood's for nothing.
+        int wanted = Math.clamp((long) (2 * pathBytes), usualBytes, maxBytes);
+        boolean isInVain = lateTicks % (3 * TRIAL_TICKS) >= TRIAL_TICKS;
+        bytes = isInVain ? usualBytes : Math.clamp((long) (factor * bytes), leastBytes, wanted);
+        releasedInTick = 0;
+        pathBytes *= FADING;
+    }
 }

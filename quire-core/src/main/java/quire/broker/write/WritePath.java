@@ -99,7 +99,7 @@ public final class WritePath {
     private boolean mayGo(ProducedBatch write) {
         return !isHeldBack(write)
                 && inFlight.hasRoomFor(write.topic().tenant(), inLine)
-                && (!InFlightWindow.isLarge(write.cost()) || inFlight.hasRoomForLarge(inLineForLarge));
+                && (!InFlightWindow.isLarge(write.cost()) || inFlight.hasRoomForLarge(inLineForLarge, write.cost()));
     }
 
     private boolean wantsRoomForLarge() {

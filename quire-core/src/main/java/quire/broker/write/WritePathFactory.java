@@ -76,15 +76,9 @@ public final class WritePathFactory {
                 journal.row().kind(),
                 view,
                 isHot ? hotWindow : quietWindow,
-                isHot ? _ -> {} : this::onQuietCommit,
+                isHot ? _ -> {} : quietDelays,
                 isDiskBacklogged,
                 host::elapsedNanos,
                 telemetry);
-    }
-
-    private void onQuietCommit(long delayNanos) {
-        quietWindow.onCommit(delayNanos);
-        hotWindow.onCommit(delayNanos);
-        quietDelays.accept(delayNanos);
     }
 }

@@ -24,7 +24,7 @@ import quire.model.metadata.Topology;
 public final class CapacityTable {
     private static final Logger LOG = LoggerFactory.getLogger(CapacityTable.class);
 
-    /** For which all nodes must have queues before the cluster counts as full. */
+    /** For which all nodes must have queues, or hold tenants back, before the cluster counts as full. */
     private static final double FILLING_SECONDS = 2;
 
     /** After an overload, nodes work off their backlogs at different times, and both delays and loads mislead. */
@@ -36,7 +36,8 @@ public final class CapacityTable {
     /** In shares. A node with less that is quick, as one that is new or was slow, has room even in a full cluster. */
     private static final double UNDERUSED = 0.75;
 
-    private static final double FAR_LATER = 2.5;
+    /** The leaders whose commits one slow node makes late: itself, and those that it follows. */
+    private static final int HELD_UP_BY_ONE = 5;
 
     private final Readings readings;
     private final Map<Integer, NodeCapacity> capacities = new HashMap<>();
@@ -124,7 +125,6 @@ public final class CapacityTable {
             double seconds) {
         capacities.keySet().retainAll(topology.nodes().keySet());
         members.keySet().retainAll(topology.nodes().keySet());
-        reviewCluster(topology, seconds);
         lateLeaders.clear();
         Set<Integer> lateFollowers = new HashSet<>();
         for (int id : topology.nodes().keySet()) {
@@ -135,6 +135,7 @@ public final class CapacityTable {
                 lateFollowers.add(id);
             }
         }
+        reviewCluster(topology, areMostHoldingBack(topology, held, lateFollowers), seconds);
         for (NodeInfo node : topology.nodes().values()) {
             review(
                     node,
@@ -146,11 +147,28 @@ public final class CapacityTable {
         }
     }
 
-    private void reviewCluster(Topology topology, double seconds) {
+    /** Such leaders keep their followers' queues short, however much is offered. One that has a late follower shows nothing of the rest. */
+    private boolean areMostHoldingBack(Topology topology, Map<Integer, List<JournalRow>> held, Set<Integer> lateFollowers) {
+        List<Integer> leaders = topology.nodes().values().stream().filter(NodeInfo::mayLead).map(NodeInfo::id).toList();
+        List<Integer> witnesses = leaders.stream()
+                .filter(id -> !lateFollowers.contains(id) && !waitsForAny(id, held.getOrDefault(id, List.of()), lateFollowers))
+                .toList();
+        return (isClusterFull() || leaders.stream().filter(readings::isHoldingBack).count() >= Math.min(leaders.size(), HELD_UP_BY_ONE + 1))
+                && 2 * witnesses.stream().filter(readings::isHoldingBack).count() > witnesses.size();
+    }
+
+    private static boolean waitsForAny(int leader, List<JournalRow> held, Set<Integer> followers) {
+        return held.stream()
+                .filter(row -> row.leader() == leader)
+                .flatMap(row -> row.replicasBut(leader).stream())
+                .anyMatch(followers::contains);
+    }
+
+    private void reviewCluster(Topology topology, boolean areMostHoldingBack, double seconds) {
         boolean wasFull = isClusterFull();
         boolean hasLoad = topology.nodes().keySet().stream().anyMatch(id -> carried.applyAsDouble(id) > 0);
-        queuedSeconds = hasLoad && readings.haveAllNodesQueues(topology) ? queuedSeconds + seconds : 0;
-        drainingSeconds = queuedSeconds > FILLING_SECONDS - seconds / 2 ? DRAINING_SECONDS : drainingSeconds - seconds;
+        queuedSeconds = hasLoad && (areMostHoldingBack || readings.haveAllNodesQueues(topology)) ? queuedSeconds + seconds : 0;
+        drainingSeconds = queuedSeconds > (wasFull ? 0 : FILLING_SECONDS - seconds / 2) ? DRAINING_SECONDS : drainingSeconds - seconds;
         fullSeconds = isClusterFull() ? fullSeconds + seconds : 0;
         full.clear();
         topology.nodes().keySet().stream()
@@ -162,7 +180,7 @@ public final class CapacityTable {
     }
 
     private boolean isQuick(int id) {
-        return !readings.hasQueue(id) || readings.ratioAsFollower(id) < 1;
+        return !(readings.hasQueue(id) || readings.isHoldingBack(id)) || readings.ratioAsFollower(id) < 1;
     }
 
     private void review(
@@ -188,7 +206,7 @@ public final class CapacityTable {
             // Full nodes take turns at being the latest. Only one that is far later, and gets less done, is weaker than
             // the rest.
             boolean isWeak =
-                    Arrays.stream(ratios).anyMatch(ratio -> ratio > FAR_LATER) && carriesLessThanMost.test(node);
+                    Arrays.stream(ratios).anyMatch(ratio -> ratio > NodeCapacity.LATE) && carriesLessThanMost.test(node);
             if (!isWeak) {
                 Arrays.setAll(ratios, index -> Math.min(ratios[index], NodeCapacity.ON_TIME));
             }
@@ -230,14 +248,10 @@ public final class CapacityTable {
         } else if (caughtUp.contains(id)) {
             return new double[] {NodeCapacity.LATEST};
         }
-        boolean waitsForFollower = held.stream()
-                .filter(row -> row.leader() == id)
-                .flatMap(row -> row.replicasBut(id).stream())
-                .anyMatch(lateFollowers::contains);
         double asFollower = readings.ratioAsFollower(id);
         // A very hot partition's commits wait for their pace, on any node.
         boolean isSwamped = swamped.stream().anyMatch(row -> row.replicas().contains(id));
-        double asLeader = waitsForFollower || isSwamped ? Double.NaN : readings.ratioAsLeader(id);
+        double asLeader = waitsForAny(id, held, lateFollowers) || isSwamped ? Double.NaN : readings.ratioAsLeader(id);
         return DoubleStream.of(asFollower, asLeader)
                 .filter(ratio -> !Double.isNaN(ratio))
                 .toArray();

@@ -65,6 +65,10 @@ final class Readings {
     private final Map<Integer, Double> longestEchoes = new HashMap<>();
     private final Map<Integer, DiskActivity> disks = new HashMap<>();
     private final Set<Integer> filledByClients = new HashSet<>();
+
+    /** The reports that say so, less those that don't. */
+    private final Map<Integer, Integer> holdingBack = new HashMap<>();
+
     private final Map<Integer, Vitals> latest = new HashMap<>();
 
     void add(int node, NodeReport report, Vitals vitals, long nowNanos) {
@@ -87,6 +91,7 @@ final class Readings {
         flushAges.merge(node, vitals.flushAgeMicros(), Math::max);
         longestFlushes.merge(node, (double) vitals.flushAgeMicros(), Math::max);
         latest.put(node, vitals);
+        holdingBack.merge(node, vitals.isHoldingBack() ? 1 : -1, Integer::sum);
         if (vitals.areRepliesQueued()) {
             filledByClients.add(node);
         } else {
@@ -103,6 +108,7 @@ final class Readings {
         acknowledgementsByLeader.clear();
         commits.clear();
         flushAges.clear();
+        holdingBack.clear();
         for (Map<Integer, Double> longest : List.of(longestFlushes, longestEchoes)) {
             longest.keySet().retainAll(topology.nodes().keySet());
             longest.replaceAll((_, micros) -> FADING * micros);
@@ -134,6 +140,11 @@ final class Readings {
                                 .mapToDouble(Readings::soonestMicros),
                         0.25)
                 > QUEUE_MICROS;
+    }
+
+    /** Whether it has kept busy tenants waiting for most of the second, to spare its quiet ones. */
+    boolean isHoldingBack(int id) {
+        return holdingBack.getOrDefault(id, 0) > 0;
     }
 
     boolean hasQueue(int id) {

@@ -27,6 +27,8 @@ public final class BackgroundBudget {
     private volatile int lateTicks;
 
     private volatile long lateTicksEver;
+    private volatile long overloadedTicksEver;
+    private volatile boolean isOverloaded;
 
     public BackgroundBudget(LongSupplier nanos) {
         this.nanos = nanos;
@@ -76,12 +78,20 @@ public final class BackgroundBudget {
         delay.onCommit(delayNanos);
     }
 
+    /** Busy tenants give way to the same aim. */
+    public QuietDelay quietDelay() {
+        return delay;
+    }
+
     /** For the engine thread. */
     public void tick() {
+        boolean isAnyHeldBack = delay.isAnyHeldBack();
         QuietDelay.Verdict verdict = delay.tick();
         int late = verdict == QuietDelay.Verdict.LATE ? 1 : 0;
         lateTicks = (lateTicks << 1 | late) & LAST_SECOND;
         lateTicksEver = lateTicksEver + late;
+        isOverloaded = isAnyHeldBack && areQuietWritesLate();
+        overloadedTicksEver = overloadedTicksEver + (isOverloaded ? 1 : 0);
         for (int work = 0; work < rates.length; work++) {
             rates[work].tick(verdict, grownBytes[work], nanos.getAsLong());
             grownBytes[work] = 0;
@@ -113,6 +123,16 @@ public final class BackgroundBudget {
     /** Since the node started, in ticks in which quiet writes missed their aim. */
     public double lateSeconds() {
         return (double) lateTicksEver / Ticks.PER_SECOND;
+    }
+
+    /** Whether busy tenants want more than they can be given with quiet writes on time. */
+    public boolean isOverloaded() {
+        return isOverloaded;
+    }
+
+    /** Since the node started. */
+    public double overloadedSeconds() {
+        return (double) overloadedTicksEver / Ticks.PER_SECOND;
     }
 
     public long bytesPerSecond(Work work) {

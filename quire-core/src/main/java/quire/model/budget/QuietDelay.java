@@ -7,10 +7,10 @@ import quire.model.Ticks;
  *
  * <p>The aim is fixed, and is for time spent queueing. A commit also takes a round trip and a flush, and may wait for the one
  * before it, so twice the last minute's fastest commit doesn't count. Load can't teach it to bear more, as it could if an
- * average were taken: a busy node still has some fast commits.
+ * average were taken: a busy node still has some fast commits. Behind a flood it may have none, so that time isn't counted in the minute.
  */
-final class QuietDelay {
-    enum Verdict {
+public final class QuietDelay {
+    public enum Verdict {
         /** There are no quiet writes to spare. */
         IDLE,
         ON_TIME,
@@ -33,7 +33,29 @@ final class QuietDelay {
     private int emptyTicks = IDLE_TICKS;
     private int commits;
     private int lateCommits;
+    private boolean isAnyHeldBack;
+    private boolean hasAvoidableQueue;
     private Verdict verdict = Verdict.IDLE;
+
+    /** As of the last tick. */
+    public Verdict verdict() {
+        return verdict;
+    }
+
+    /**
+     * A busy tenant's write has had to wait in this tick.
+     *
+     * @param couldHaveLess whether such tenants have more than their least room, so that commits could be made faster
+     */
+    public void noteHeldBack(boolean couldHaveLess) {
+        isAnyHeldBack = true;
+        hasAvoidableQueue |= couldHaveLess;
+    }
+
+    /** Since the last tick. */
+    boolean isAnyHeldBack() {
+        return isAnyHeldBack;
+    }
 
     void onCommit(long delayNanos) {
         fastestNanos = Math.min(fastestNanos, delayNanos);
@@ -47,7 +69,7 @@ final class QuietDelay {
         if (commits > 0) {
             verdict = COMMITS_PER_LATE_ONE * lateCommits >= commits ? Verdict.LATE : Verdict.ON_TIME;
             emptyTicks = commits = lateCommits = 0;
-            if (++busyTicks == HALF_MEMORY_TICKS) {
+            if (!hasAvoidableQueue && ++busyTicks == HALF_MEMORY_TICKS) {
                 earlierFastestNanos = fastestNanos;
                 fastestNanos = NONE;
                 busyTicks = 0;
@@ -58,6 +80,7 @@ final class QuietDelay {
             emptyTicks++;
             verdict = verdict == Verdict.LATE ? Verdict.UNKNOWN : verdict;
         }
+        isAnyHeldBack = hasAvoidableQueue = false;
         return verdict;
     }
 }

@@ -6,21 +6,25 @@ import java.util.Random;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import quire.model.budget.BackgroundBudget;
 
 class InFlightWindowTest {
     private static final int MIB = 1 << 20;
     private static final int BATCH = 16 << 10;
 
-    private final InFlightWindow window = InFlightWindow.forQuietJournals(16 * MIB);
+    /** What a disk of 50 MB a second writes in 35 ms: the aim, twice the fastest commit, and a step. */
+    private static final int AIM_OF_SLOW_DISK = 1_750_000;
+
+    private final BackgroundBudget budget = new BackgroundBudget(() -> 0);
+    private final InFlightWindow window = new InFlightWindow(16 * MIB, budget.quietDelay());
 
     @Test
     void quietTenantsDoNotReserveRoomThatTheyDoNotUse() {
-        int alone = fill("hot");
-        window.release("hot", alone);
+        int alone = flood(20, _ -> 2);
 
         IntStream.range(0, 100).forEach(quiet -> window.take("quiet" + quiet, 2048));
 
-        assertThat(fill("hot")).isEqualTo(alone);
+        assertThat(fill("hot")).isEqualTo(alone).isEqualTo(8 * MIB);
     }
 
     @Test
@@ -36,21 +40,51 @@ class InFlightWindowTest {
         WindowTurns.Journal first = _ -> true;
         WindowTurns.Journal second = _ -> true;
         int admitted = 0;
-        for (; admitted < 100 && window.hasRoomForLarge(first); admitted++) {
+        for (; admitted < 100 && window.hasRoomForLarge(first, 8 * MIB); admitted++) {
             window.take("tenant" + admitted, MIB);
         }
-        assertThat(admitted).isEqualTo(16);
-        assertThat(window.hasRoomForLarge(second)).isFalse();
+        assertThat(admitted).isEqualTo(4);
+        assertThat(window.hasRoomForLarge(second, 8 * MIB)).isFalse();
         assertThat(window.hasRoomFor("quiet")).isTrue();
 
         window.release("tenant0", MIB);
-        assertThat(window.hasRoomForLarge(first)).isTrue();
+        assertThat(window.hasRoomForLarge(first, 8 * MIB)).isTrue();
         window.take("tenant0", MIB);
-        assertThat(window.hasRoomForLarge(first)).isFalse();
+        assertThat(window.hasRoomForLarge(first, 8 * MIB)).isFalse();
         window.release("tenant1", MIB);
 
-        assertThat(window.hasRoomForLarge(first)).isFalse();
-        assertThat(window.hasRoomForLarge(second)).isTrue();
+        assertThat(window.hasRoomForLarge(first, 8 * MIB)).isFalse();
+        assertThat(window.hasRoomForLarge(second, 8 * MIB)).isTrue();
+    }
+
+    @Test
+    void journalsThatHaveStalledLeaveOthersRoomForLargeBatchesUpToTheLimit() {
+        window.take("stalled", 8 * MIB);
+        assertThat(window.hasRoomForLarge(_ -> true, MIB)).isTrue();
+
+        window.take("stalled too", 8 * MIB);
+        assertThat(window.hasRoomForLarge(_ -> true, MIB)).isFalse();
+    }
+
+    @Test
+    void lateQuietWritesLeaveRoomForFewerLargeBatchesThanThereAreBusyTenantsOrJournals() {
+        flood(10, _ -> 2);
+        flood(15, _ -> 60);
+
+        window.take("first", MIB / 2);
+
+        assertThat(window.hasRoomForLarge(_ -> true, MIB / 8)).isFalse();
+        assertThat(window.hasRoomFor("quiet")).isTrue();
+        assertThat(budget.isOverloaded()).isTrue();
+    }
+
+    @Test
+    void busyTenantsThatAreNotWhatMakesQuietWritesLateHaveTheUsualRoomForMostOfTheTime() {
+        flood(10, _ -> 2);
+
+        var held = IntStream.range(0, 400).map(_ -> flood(1, _ -> 60));
+
+        assertThat(held.filter(bytes -> bytes >= 2 * MIB).count()).isBetween(240L, 300L);
     }
 
     @Test
@@ -64,11 +98,14 @@ class InFlightWindowTest {
     }
 
     @Test
-    void keepsAFloodFromQueueingOnASlowDisk() {
+    void keepsTheQueueOfAFloodOnASlowDiskNearTheAimHoweverLongItLasts() {
         IntToDoubleFunction slowDisk = bytes -> 2 + bytes / 50e3;
 
-        for (int second = 0; second < 60; second++) {
-            assertThat(slowDisk.applyAsDouble(flood(10, slowDisk))).isLessThan(20);
+        flood(1, _ -> 2);
+
+        for (int minute = 0; minute < 10; minute++) {
+            var millis = IntStream.range(0, 600).mapToDouble(_ -> slowDisk.applyAsDouble(flood(1, slowDisk)));
+            assertThat(millis.max().orElseThrow()).isLessThan(50);
         }
     }
 
@@ -76,7 +113,7 @@ class InFlightWindowTest {
     void closesWithinASecondWhenTheDiskSlowsDown() {
         flood(30, bytes -> 1 + bytes / 2e6);
 
-        assertThat(flood(10, bytes -> 2 + bytes / 50e3)).isLessThan(MIB);
+        assertThat(flood(10, bytes -> 2 + bytes / 50e3)).isLessThan(AIM_OF_SLOW_DISK);
     }
 
     @Test
@@ -97,9 +134,10 @@ class InFlightWindowTest {
 
     @Test
     void aStallIsNotTakenForTheNorm() {
+        flood(1, _ -> 2);
         flood(4, _ -> 200);
 
-        assertThat(flood(20, bytes -> 2 + bytes / 50e3)).isLessThan(MIB);
+        assertThat(flood(20, bytes -> 2 + bytes / 50e3)).isLessThan(AIM_OF_SLOW_DISK);
     }
 
     @Test
@@ -116,8 +154,9 @@ class InFlightWindowTest {
         int held = 0;
         for (int i = 0; i < ticks; i++) {
             held = fill("flood");
-            window.onCommit((long) (commitMillis.applyAsDouble(held) * 1e6));
-            window.release("flood", held);
+            budget.onQuietCommit((long) (commitMillis.applyAsDouble(held) * 1e6));
+            IntStream.range(0, held / BATCH).forEach(_ -> window.release("flood", BATCH));
+            budget.tick();
             window.tick();
         }
         return held;

@@ -216,6 +216,10 @@ public final class Metrics {
                 "quire.quiet.late.seconds",
                 budget.lateSeconds(),
                 "Time in which the quiet journals that it leads missed their aim.");
+        out.counter(
+                "quire.held.back.seconds",
+                budget.overloadedSeconds(),
+                "Time in which it held busy tenants back, since quiet writes were late.");
         for (Work work : Work.values()) {
             out.gauge(
                     "quire.background.allowed.bytes",

@@ -8,15 +8,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
+import quire.model.budget.BackgroundBudget;
 
 /** Tenants flood hot journals, whose batches commit in order at the rate of one path. */
-class HotWindowSizeTest {
+class WindowSizeTest {
     private static final int MIB = 1 << 20;
     private static final int BATCH = 64 << 10;
     private static final int STEPS_PER_TICK = 10;
     private static final IntToDoubleFunction NO_QUIET_WRITES = _ -> -1;
 
-    private final InFlightWindow window = InFlightWindow.forHotJournals(16 * MIB);
+    private final BackgroundBudget budget = new BackgroundBudget(() -> 0);
+    private final InFlightWindow window = new InFlightWindow(16 * MIB, budget.quietDelay());
     private final ArrayDeque<String> path = new ArrayDeque<>();
     private final Map<String, Integer> committed = new HashMap<>();
 
@@ -44,7 +46,8 @@ class HotWindowSizeTest {
         flood(40, List.of("hot"), 50 * MIB, _ -> 2);
 
         assertThat(flood(20, List.of("hot"), 50 * MIB, bytes -> 2 + bytes / 50e3))
-                .isLessThan(MIB);
+                .as("35 ms of that disk")
+                .isLessThan(1_750_000);
     }
 
     @Test
@@ -83,9 +86,10 @@ class HotWindowSizeTest {
                 window.release(path.remove(), BATCH);
             }
             if (quietMillis.applyAsDouble(held) > 0) {
-                window.onCommit((long) (quietMillis.applyAsDouble(held) * 1e6));
+                budget.onQuietCommit((long) (quietMillis.applyAsDouble(held) * 1e6));
             }
             if (step % STEPS_PER_TICK == 0) {
+                budget.tick();
                 window.tick();
             }
         }
