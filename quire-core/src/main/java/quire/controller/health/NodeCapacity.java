@@ -126,7 +126,9 @@ final class NodeCapacity {
         if (percent < FULL && onTimeSeconds >= wait) {
             secondsSinceRaise = 0;
             int step = isKnownWeak && lateness > QUICK ? (int) Math.ceil(WARY_STEP * percent) : STEP;
-            set(percent < pausePercent ? Math.min(percent + STEP, pausePercent) : percent + step, "keeps up");
+            // Less than half a step would move nothing.
+            int wanted = percent + step + step / 2 >= FULL ? FULL : percent + step;
+            set(percent < pausePercent ? Math.min(percent + STEP, pausePercent) : wanted, "keeps up");
         }
     }
 
@@ -151,6 +153,8 @@ final class NodeCapacity {
     /** For a second in which it is too slow to be a replica. On its return, a full share might make it as slow as before. */
     void noteFault(String phrase) {
         lower(isOnTrial() ? percent / 2 : HALF, phrase);
+        // That says nothing of where its limit lies.
+        isKnownWeak = false;
         suspend();
     }
 
