@@ -179,7 +179,10 @@ final class ModelTraffic {
                     + (replaying.contains(node) ? 1e8 : 0)
                     + (filledByClients.contains(node) ? 1e10 : 0);
             if (holdsBack) {
-                rate = 3 * (held[node] + led[node]) * mean * (keepsAim ? acceptedPart(node) : 1 / Math.max(1, busy(node)));
+                rate = 3
+                        * (held[node] + led[node])
+                        * mean
+                        * (keepsAim ? acceptedPart(node) : 1 / Math.max(1, busy(node)));
             }
             carriedBytes.merge(node, (long) (rate / Ticks.PER_SECOND), Long::sum);
         }
@@ -211,7 +214,10 @@ final class ModelTraffic {
 
     /** What the journal is offered, as a multiple of what it accepts. */
     private double excess(JournalRow row) {
-        double fullest = row.inSync().stream().mapToDouble(member -> busy(member.node())).max().orElse(0);
+        double fullest = row.inSync().stream()
+                .mapToDouble(member -> busy(member.node()))
+                .max()
+                .orElse(0);
         return Math.max(1, keepsAim ? fullest / BUSY_AT_AIM : fullest);
     }
 
@@ -220,7 +226,8 @@ final class ModelTraffic {
     }
 
     private boolean isHoldingBack(int node) {
-        return holdsBack && state.topology().journals().stream().anyMatch(row -> row.leader() == node && excess(row) > 1);
+        return holdsBack
+                && state.topology().journals().stream().anyMatch(row -> row.leader() == node && excess(row) > 1);
     }
 
     /** Of the partition that is furthest behind. */

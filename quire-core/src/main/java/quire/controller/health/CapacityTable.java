@@ -148,12 +148,19 @@ public final class CapacityTable {
     }
 
     /** Such leaders keep their followers' queues short, however much is offered. One that has a late follower shows nothing of the rest. */
-    private boolean areMostHoldingBack(Topology topology, Map<Integer, List<JournalRow>> held, Set<Integer> lateFollowers) {
-        List<Integer> leaders = topology.nodes().values().stream().filter(NodeInfo::mayLead).map(NodeInfo::id).toList();
-        List<Integer> witnesses = leaders.stream()
-                .filter(id -> !lateFollowers.contains(id) && !waitsForAny(id, held.getOrDefault(id, List.of()), lateFollowers))
+    private boolean areMostHoldingBack(
+            Topology topology, Map<Integer, List<JournalRow>> held, Set<Integer> lateFollowers) {
+        List<Integer> leaders = topology.nodes().values().stream()
+                .filter(NodeInfo::mayLead)
+                .map(NodeInfo::id)
                 .toList();
-        return (isClusterFull() || leaders.stream().filter(readings::isHoldingBack).count() >= Math.min(leaders.size(), HELD_UP_BY_ONE + 1))
+        List<Integer> witnesses = leaders.stream()
+                .filter(id -> !lateFollowers.contains(id)
+                        && !waitsForAny(id, held.getOrDefault(id, List.of()), lateFollowers))
+                .toList();
+        return (isClusterFull()
+                        || leaders.stream().filter(readings::isHoldingBack).count()
+                                >= Math.min(leaders.size(), HELD_UP_BY_ONE + 1))
                 && 2 * witnesses.stream().filter(readings::isHoldingBack).count() > witnesses.size();
     }
 
@@ -167,8 +174,11 @@ public final class CapacityTable {
     private void reviewCluster(Topology topology, boolean areMostHoldingBack, double seconds) {
         boolean wasFull = isClusterFull();
         boolean hasLoad = topology.nodes().keySet().stream().anyMatch(id -> carried.applyAsDouble(id) > 0);
-        queuedSeconds = hasLoad && (areMostHoldingBack || readings.haveAllNodesQueues(topology)) ? queuedSeconds + seconds : 0;
-        drainingSeconds = queuedSeconds > (wasFull ? 0 : FILLING_SECONDS - seconds / 2) ? DRAINING_SECONDS : drainingSeconds - seconds;
+        queuedSeconds =
+                hasLoad && (areMostHoldingBack || readings.haveAllNodesQueues(topology)) ? queuedSeconds + seconds : 0;
+        drainingSeconds = queuedSeconds > (wasFull ? 0 : FILLING_SECONDS - seconds / 2)
+                ? DRAINING_SECONDS
+                : drainingSeconds - seconds;
         fullSeconds = isClusterFull() ? fullSeconds + seconds : 0;
         full.clear();
         topology.nodes().keySet().stream()
@@ -205,8 +215,8 @@ public final class CapacityTable {
         if (full.contains(id)) {
             // Full nodes take turns at being the latest. Only one that is far later, and gets less done, is weaker than
             // the rest.
-            boolean isWeak =
-                    Arrays.stream(ratios).anyMatch(ratio -> ratio > NodeCapacity.LATE) && carriesLessThanMost.test(node);
+            boolean isWeak = Arrays.stream(ratios).anyMatch(ratio -> ratio > NodeCapacity.LATE)
+                    && carriesLessThanMost.test(node);
             if (!isWeak) {
                 Arrays.setAll(ratios, index -> Math.min(ratios[index], NodeCapacity.ON_TIME));
             }

@@ -160,7 +160,8 @@ final class NodeCapacity {
 
     private void lower(int most, String reason) {
         // A node that is only just too weak for its last step may take minutes to show it.
-        boolean hasFailedTrial = isOnTrial() || (percent > Math.max(pausePercent, cutPercent) && (percent < FULL || isKnownWeak));
+        boolean hasFailedTrial =
+                isOnTrial() || (percent > Math.max(pausePercent, cutPercent) && (percent < FULL || isKnownWeak));
         set(Math.min(percent, most), reason);
         cutPercent = percent;
         if (hasFailedTrial) {
