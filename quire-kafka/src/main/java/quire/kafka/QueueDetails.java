@@ -17,13 +17,26 @@ import quire.model.codec.ByteWriter;
 /**
  * Carries a whole {@link QueueStatus} in DescribeShareGroupOffsets, which has fields only for the start and the lag. A request asks for
  * it with a tagged field on a group, and gets the same tag on each partition, and on the group with its full name. Other clients neither send nor get it.
- * The same tag on AlterShareGroupOffsets makes that a redrive of parked messages.
+ * The same tag on AlterShareGroupOffsets makes that a redrive of parked messages. A second tag on a group asks about SQS's queues instead.
  */
 public final class QueueDetails {
     /** Kafka numbers its tags from 0. */
     private static final int TAG = 10_000;
 
+    private static final int SQS_TAG = TAG + 1;
+
+    public static final int SQS_QUEUES_AT_ONCE = 100;
+
     private QueueDetails() {}
+
+    /** On a request's only group, whose id then means nothing. A node that understands it marks its answer in the same way. */
+    public static void markAsAboutSqs(Message group) {
+        group.unknownTaggedFields().add(new RawTaggedField(SQS_TAG, new byte[0]));
+    }
+
+    public static boolean isAboutSqs(Message group) {
+        return group.unknownTaggedFields().stream().anyMatch(field -> field.tag() == SQS_TAG);
+    }
 
     public static void askIn(DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestGroup group) {
         group.unknownTaggedFields().add(new RawTaggedField(TAG, new byte[0]));

@@ -1,5 +1,9 @@
 package quire.admin;
 
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponseTopic;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestTopic;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Gatherers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -130,6 +134,45 @@ final class GroupCalls implements AutoCloseable {
         return queues;
     }
 
+    /** Those that the login may describe. */
+    List<String> sqsQueueNames() throws InterruptedException {
+        return askAboutSqs(null).stream().map(topic -> topic.topicName()).sorted().toList();
+    }
+
+    /** It leaves out the names that aren't among those. */
+    Map<String, QueueStatus> sqsQueues(List<String> names) throws InterruptedException {
+        Map<String, QueueStatus> queues = new LinkedHashMap<>();
+        for (List<String> some : names.stream().gather(Gatherers.windowFixed(QueueDetails.SQS_QUEUES_AT_ONCE)).toList()) {
+            askAboutSqs(some.stream()
+                            .map(name -> new DescribeShareGroupOffsetsRequestTopic().setTopicName(name))
+                            .toList())
+                    .forEach(topic -> queues.put(topic.topicName(), QueueDetails.in(topic.partitions().getFirst()).orElseThrow()));
+        }
+        return queues;
+    }
+
+    /** While a node doesn't understand the question, its cluster can have no such queues. */
+    private List<DescribeShareGroupOffsetsResponseTopic> askAboutSqs(@Nullable List<DescribeShareGroupOffsetsRequestTopic> topics)
+            throws InterruptedException {
+        var question = new DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestGroup()
+                .setGroupId("sqs")
+                .setTopics(topics);
+        QueueDetails.markAsAboutSqs(question);
+        var request = new DescribeShareGroupOffsetsRequest.Builder(
+                new DescribeShareGroupOffsetsRequestData().setGroups(List.of(question)));
+        return calls.patiently(
+                "the leader of an SQS queue",
+                () -> {
+                    var answer = ((DescribeShareGroupOffsetsResponse) calls.ask(anyNode(), request)).data().groups().getFirst();
+                    if (!QueueDetails.isAboutSqs(answer)) {
+                        return List.of();
+                    }
+                    Errors.forCode(answer.errorCode()).maybeThrow();
+                    return answer.topics();
+                },
+                nodes::clear);
+    }
+
     /** A share group's. */
     String fullName(String group) throws InterruptedException {
         return queueDetails(group)
@@ -176,15 +219,18 @@ final class GroupCalls implements AutoCloseable {
                 "the coordinator of group " + group, () -> question.apply(coordinatorOf(group)), nodes::clear);
     }
 
-    private Node coordinatorOf(String group) throws InterruptedException {
+    private Node anyNode() throws InterruptedException {
         if (nodes.isEmpty()) {
             nodes.addAll(Answers.await(admin.describeCluster().nodes()));
             Collections.shuffle(nodes);
         }
-        Node any = nodes.stream().findFirst().orElseThrow(Errors.COORDINATOR_NOT_AVAILABLE::exception);
+        return nodes.stream().findFirst().orElseThrow(Errors.COORDINATOR_NOT_AVAILABLE::exception);
+    }
+
+    private Node coordinatorOf(String group) throws InterruptedException {
         var request =
                 new FindCoordinatorRequest.Builder(new FindCoordinatorRequestData().setCoordinatorKeys(List.of(group)));
-        var found = ((FindCoordinatorResponse) calls.ask(any, request))
+        var found = ((FindCoordinatorResponse) calls.ask(anyNode(), request))
                 .coordinators()
                 .getFirst();
         Errors.forCode(found.errorCode()).maybeThrow();

@@ -1,5 +1,6 @@
 package quire.admin;
 
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,7 @@ import quire.feature.queues.state.Totals;
 import quire.http.ApiException;
 
 /**
- * One share group's queues.
+ * One share group's queues, or one SQS queue, whose topic's name is in place of a group's.
  *
  * @param mostToRedrive see {@link LetterBacklog}. Null unless it was asked for and is known.
  */
@@ -21,7 +22,8 @@ public record QueueReport(
         int workers,
         QueueReport.Counts total,
         List<QueueReport.OfPartition> partitions,
-        @Nullable Long mostToRedrive) {
+        @Nullable Long mostToRedrive,
+        boolean sqs) {
 
     /**
      * @param dead all the dead letters so far, redriven or not
@@ -69,13 +71,49 @@ public record QueueReport(
     public static QueueReport fetch(Admin admin, ClientFactory clients, String group) throws InterruptedException {
         return fetch(admin, clients, List.of(group)).stream()
                 .findFirst()
-                .orElseThrow(() -> new ApiException(
-                        ApiException.NOT_FOUND,
-                        "there is no share group " + group + "; `quire queue list` shows those that exist"));
+                .orElseThrow(() -> noSuchGroup(group));
+    }
+
+    private static ApiException noSuchGroup(String group) {
+        return new ApiException(
+                ApiException.NOT_FOUND, "there is no share group " + group + "; `quire queue list` shows those that exist");
+    }
+
+    /** The share group of that name, or else the SQS queue. */
+    public static QueueReport fetchAny(Admin admin, ClientFactory clients, String name) throws InterruptedException {
+        RuntimeException refusal = noSuchGroup(name);
+        try {
+            List<QueueReport> groups = fetch(admin, clients, List.of(name));
+            if (!groups.isEmpty()) {
+                return groups.getFirst();
+            }
+        } catch (GroupAuthorizationException e) {
+            refusal = e;
+        }
+        try (var calls = new GroupCalls(admin, clients)) {
+            if (calls.sqsQueues(List.of(name)).get(name) instanceof QueueStatus status) {
+                return ofSqs(name, status);
+            }
+        }
+        throw refusal;
+    }
+
+    public static List<QueueReport> fetchSqs(Admin admin, ClientFactory clients, String prefix) throws InterruptedException {
+        try (var calls = new GroupCalls(admin, clients)) {
+            List<String> names = calls.sqsQueueNames().stream().filter(name -> name.startsWith(prefix)).toList();
+            return calls.sqsQueues(names).entrySet().stream()
+                    .map(queue -> ofSqs(queue.getKey(), queue.getValue()))
+                    .toList();
+        }
+    }
+
+    private static QueueReport ofSqs(String name, QueueStatus status) {
+        QueueReport report = of(name, 0, Map.of(new TopicPartition(name, 0), status));
+        return new QueueReport(name, 0, report.total, report.partitions, null, true);
     }
 
     public QueueReport withLetterBacklog(Admin admin) throws InterruptedException {
-        return new QueueReport(group, workers, total, partitions, LetterBacklog.of(admin, group));
+        return sqs ? this : new QueueReport(group, workers, total, partitions, LetterBacklog.of(admin, group), false);
     }
 
     /** It leaves out those that don't exist. */
@@ -96,6 +134,6 @@ public record QueueReport(
         List<OfPartition> partitions = new ArrayList<>();
         queues.forEach((name, status) -> partitions.add(new OfPartition(
                 name.topic(), name.partition(), status.startOffset(), Counts.of(List.of(status)), status.problem())));
-        return new QueueReport(group, workers, Counts.of(List.copyOf(queues.values())), partitions, null);
+        return new QueueReport(group, workers, Counts.of(List.copyOf(queues.values())), partitions, null, false);
     }
 }

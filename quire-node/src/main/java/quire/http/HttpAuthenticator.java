@@ -62,6 +62,7 @@ public final class HttpAuthenticator {
             "GET /api/account",
             "GET /api/account/bills",
             "GET /api/account/refusals",
+            "GET /api/metrics",
             "POST /api/access-key");
 
     /** Saving usage only hastens what a node does anyway, and a bill can't be read whole without it. */

@@ -160,6 +160,7 @@ final class HttpRoutes {
         table.add("GET /api/account?tenant", forConsole(account::describe));
         table.add("GET /api/account/bills?tenant&from&to", forConsole(account::bills));
         table.add("GET /api/account/refusals?tenant", forConsole(account::refusals));
+        table.add("GET /api/metrics?tenant", forConsole(account::metrics));
         table.add("POST /api/access-key?name", forConsole(account::accessKey));
         table.add(
                 "GET /api/node/inventory?tenant",

@@ -1,5 +1,6 @@
 package quire.cli.queue;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
@@ -12,8 +13,10 @@ import quire.cli.support.AdminVerb;
 
 @Command(
         name = "queue",
-        description = "Show share groups' queues, work on them, and redrive their dead letters.",
+        description = "Make and show queues, work on them, and redrive their dead letters.",
         subcommands = {
+            QueueSetupCommands.Create.class,
+            QueueSetupCommands.Alter.class,
             QueueCommand.ListAll.class,
             QueueCommand.Describe.class,
             QueueConsumeCommand.class,
@@ -23,7 +26,7 @@ public final class QueueCommand {
     @Command(
             name = "list",
             description = {
-                "List share groups, with their messages waiting and in flight.",
+                "List share groups and SQS queues, with their messages waiting and in flight.",
                 "DEAD, DROPPED and EXPIRED count all so far, even letters that have been redriven. WAITING has <= if some of those may be delayed."
             },
             footer = "%nExample:%n  quire queue list acme.")
@@ -40,14 +43,15 @@ public final class QueueCommand {
                     .filter(name -> name.startsWith(prefix))
                     .sorted()
                     .toList();
-            List<QueueReport> reports = QueueReport.fetch(admin, clients, names);
+            List<QueueReport> reports = new ArrayList<>(QueueReport.fetch(admin, clients, names));
+            reports.addAll(QueueReport.fetchSqs(admin, clients, prefix));
             output.print(reports, () -> QueueTables.of(reports));
         }
     }
 
     @Command(
             name = "describe",
-            description = "Show a share group's queue in each partition, and what holds it up.",
+            description = "Show a share group's queue in each partition, or an SQS queue, and what holds it up.",
             footer = "%nExample:%n  quire queue describe acme.workers --json")
     static final class Describe extends AdminVerb {
         @Parameters(paramLabel = "GROUP")
@@ -55,7 +59,7 @@ public final class QueueCommand {
 
         @Override
         protected void run(Admin admin) throws InterruptedException {
-            QueueReport report = QueueReport.fetch(admin, clients, group).withLetterBacklog(admin);
+            QueueReport report = QueueReport.fetchAny(admin, clients, group).withLetterBacklog(admin);
             output.print(report, () -> QueueTables.describe(report));
         }
     }

@@ -15,7 +15,7 @@ final class QueueTables {
 
     static Table of(List<QueueReport> reports) {
         Table table = tableWith("GROUP", "WORKERS");
-        reports.forEach(each -> table.row(cells(each.total(), each.group(), each.workers())));
+        reports.forEach(each -> table.row(cells(each.total(), each.group(), each.sqs() ? "sqs" : each.workers())));
         return table;
     }
 
@@ -27,8 +27,10 @@ final class QueueTables {
                 .filter(each -> !each.problem().isEmpty())
                 .map(each -> "\n%s-%d is held up: %s.".formatted(each.topic(), each.partition(), each.problem()))
                 .collect(Collectors.joining());
-        return "Group %s: %d workers, %d messages accepted.%s\n\n%s%s"
-                .formatted(report.group(), report.workers(), report.total().accepted(), notes(report), table, problems);
+        String summary = report.sqs()
+                ? "SQS queue %s: %d messages deleted.".formatted(report.group(), report.total().accepted())
+                : "Group %s: %d workers, %d messages accepted.".formatted(report.group(), report.workers(), report.total().accepted());
+        return summary + notes(report) + "\n\n" + table + problems;
     }
 
     private static String notes(QueueReport report) {

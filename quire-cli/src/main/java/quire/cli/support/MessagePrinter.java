@@ -34,9 +34,14 @@ public final class MessagePrinter {
     }
 
     private byte[] line(ConsumerRecord<byte[], byte[]> message) {
+        byte[] content = contentOf(message, json);
+        return toTerminal && !json ? Printable.line(new String(content, UTF_8)).getBytes(UTF_8) : content;
+    }
+
+    /** Its exact value, or all of it as JSON. */
+    public static byte[] contentOf(ConsumerRecord<byte[], byte[]> message, boolean json) {
         if (!json) {
-            byte[] value = message.value() == null ? new byte[0] : message.value();
-            return toTerminal ? Printable.line(new String(value, UTF_8)).getBytes(UTF_8) : value;
+            return message.value() == null ? new byte[0] : message.value();
         }
         ObjectNode line = JsonNodeFactory.instance
                 .objectNode()

@@ -2,6 +2,7 @@ package quire.cli.topic;
 
 import static quire.admin.Answers.await;
 
+import quire.admin.SettingChanges;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,7 +69,7 @@ public final class TopicCommand {
         @Override
         protected void run(Admin admin) throws InterruptedException {
             var wanted = new NewTopic(topic, Optional.ofNullable(partitions), Optional.empty())
-                    .configs(withoutUnits(settings));
+                    .configs(SettingChanges.withoutUnits(settings));
             try {
                 await(admin.createTopics(List.of(wanted)).all());
                 output.print(Map.of("topic", topic, "created", true), () -> "Created " + topic + ".");
@@ -79,14 +80,6 @@ public final class TopicCommand {
                 output.print(Map.of("topic", topic, "created", false), () -> topic + " already exists.");
             }
         }
-    }
-
-    /** Kafka's protocol takes only bare numbers. Any other value is for the node to judge. */
-    static Map<String, String> withoutUnits(Map<String, String> settings) {
-        var plain = new LinkedHashMap<>(settings);
-        plain.replaceAll((key, value) ->
-                Unit.ofKey(key).parse(value).map(String::valueOf).orElse(value));
-        return plain;
     }
 
     @Command(name = "list", description = "List topics.", footer = "%nExample:%n  quire topic list acme.")
@@ -143,11 +136,7 @@ public final class TopicCommand {
 
         @Override
         protected void run(Admin admin) throws InterruptedException {
-            var changes = new ArrayList<AlterConfigOp>();
-            withoutUnits(set)
-                    .forEach((key, value) ->
-                            changes.add(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET)));
-            unset.forEach(key -> changes.add(new AlterConfigOp(new ConfigEntry(key, ""), AlterConfigOp.OpType.DELETE)));
+            List<AlterConfigOp> changes = SettingChanges.of(set, unset);
             if (changes.isEmpty() && partitions == null) {
                 throw new CommandFailure(CommandFailure.MISUSED, "give --partitions, --set or --unset");
             }

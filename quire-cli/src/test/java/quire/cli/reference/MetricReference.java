@@ -51,6 +51,7 @@ final class MetricReference extends TreeScanner<@Nullable Void, @Nullable Void> 
                 # Metrics
 
                 Every node serves these at `/metrics`, beside Micrometer's for the JVM's memory, open files and uptime. A series is absent where it doesn't apply.
+                Those that begin with `quire_own` are [a tenant's own](../use/monitoring.md), and only at `/api/metrics`.
                 See [Monitoring](../operate/monitoring.md). `ReferencePagesTest` generates this page.
 
                 | Metric | Type | Labels | Meaning |

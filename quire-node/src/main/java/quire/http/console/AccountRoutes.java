@@ -1,5 +1,8 @@
 package quire.http.console;
 
+import quire.http.metrics.TenantMetrics;
+import quire.http.inventory.TenantInventories;
+import quire.http.inventory.Inventory;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -23,8 +26,18 @@ import quire.security.AccessKeys;
 import quire.security.Tls;
 
 /** What a tenant may know of itself, and an operator of any. Calls block. */
-public record AccountRoutes(NodeView node, UsageRoutes usage) {
+public record AccountRoutes(NodeView node, UsageRoutes usage, TenantInventories inventories) {
     private static final int REFUSALS_SHOWN = 50;
+
+    public AccountRoutes(NodeView node, UsageRoutes usage) {
+        this(
+                node,
+                usage,
+                new TenantInventories(
+                        () -> node.broker().cluster().catalog().tenants(),
+                        tenant -> Inventory.take(node, tenant, Caller.ANYONE),
+                        () -> Inventory.take(node, null, Caller.ANYONE)));
+    }
 
     /** @param tenant null for an operator, and for everybody while authentication is off */
     record Identity(@Nullable String login, @Nullable String tenant, boolean restricted) {}
@@ -41,6 +54,13 @@ public record AccountRoutes(NodeView node, UsageRoutes usage) {
     public Response describe(Request request) {
         return Response.json(TenantReport.of(
                 tenantOf(request, AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS), node.syncedCatalog()));
+    }
+
+    public Response metrics(Request request) {
+        String tenant = tenantOf(request);
+        // A right may just have been taken away.
+        var _ = node.syncedCatalog();
+        return TenantMetrics.scrape(inventories.covering(tenant), tenant, request.pass().caller());
     }
 
     /** Without the bills of earlier tenants of that name. */
@@ -110,7 +130,7 @@ public record AccountRoutes(NodeView node, UsageRoutes usage) {
 
     private static String tenantOf(Request request, AclOperation... needed) {
         Caller caller = request.pass().caller();
-        String tenant = request.text("tenant");
+        String tenant = caller.tenant() instanceof String own ? request.text("tenant", own) : request.text("tenant");
         if (!caller.isUnrestricted() && !tenant.equals(caller.tenant())) {
             throw new ApiException(ApiException.FORBIDDEN, "a tenant may ask only about itself");
         }

@@ -65,6 +65,7 @@ public final class ClientRoutes {
     /** @param hasHiddenTopics whether it also reads topics that the login may not describe, which the figures leave out */
     record QueueView(
             String name,
+            boolean sqs,
             int workers,
             QueueReport.Counts total,
             @Nullable String deadLetterTopic,
@@ -160,12 +161,13 @@ public final class ClientRoutes {
 
     public Response queue(Request request) {
         return asCaller(request, (admin, clients) -> {
-            QueueReport queue = QueueReport.fetch(admin, clients, request.text("name"));
+            QueueReport queue = QueueReport.fetchAny(admin, clients, request.text("name"));
             Caller caller = request.pass().caller();
-            boolean seesSettings = caller.mayOnGroup(
+            boolean seesSettings = !queue.sqs() && caller.mayOnGroup(
                     AclOperation.DESCRIBE_CONFIGS, caller.namespace().toFull(queue.group()));
             return new QueueView(
                     queue.group(),
+                    queue.sqs(),
                     queue.workers(),
                     queue.total(),
                     seesSettings ? Redrive.deadLetterTopic(admin, queue.group()) : null,

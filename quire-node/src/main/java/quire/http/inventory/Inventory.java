@@ -44,7 +44,11 @@ public record Inventory(
             String name, String state, String protocol, int members, long lag, long committedLag, List<String> topics)
             implements Row {}
 
-    /** @param hasHiddenTopics whether the figures leave out topics that the caller may not describe */
+    /**
+     * A share group, or an SQS queue, which has no workers that a node knows of.
+     *
+     * @param hasHiddenTopics whether the figures leave out topics that the caller may not describe
+     */
     public record QueueRow(
             String name,
             int workers,
@@ -56,7 +60,8 @@ public record Inventory(
             long parked,
             long unexamined,
             List<String> topics,
-            boolean hasHiddenTopics)
+            boolean hasHiddenTopics,
+            boolean sqs)
             implements Row {}
 
     public record TenantRow(String name, long topicCount, long partitions, long bytes, long groups, long lag)

@@ -1,5 +1,7 @@
 package quire.http.inventory;
 
+import java.util.stream.Stream;
+import quire.feature.queues.SqsTopics;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ final class InventoryJoin {
     private final Long2ObjectMap<InventoryShare.Span> spans = new Long2ObjectOpenHashMap<>();
     private final Map<String, GroupSummary> groups = new HashMap<>();
     private final Map<String, Map<Long, QueueStatus>> queuesByGroup = new HashMap<>();
+    private final Long2ObjectMap<QueueStatus> sqsQueues = new Long2ObjectOpenHashMap<>();
     private final Map<String, Long> messagesByTopic = new HashMap<>();
     private boolean lacksAPartition;
 
@@ -39,19 +42,26 @@ final class InventoryJoin {
             journals.addAll(share.journals());
             share.partitions().forEach(span -> spans.put(span.partitionId(), span));
             share.groups().forEach(group -> groups.put(group.name(), group));
-            share.queues()
-                    .forEach(queue -> queuesByGroup
-                            .computeIfAbsent(queue.getKey(), _ -> new HashMap<>())
-                            .put(queue.getValue().partitionId(), queue.getValue()));
+            share.queues().forEach(queue -> addQueue(queue.getKey(), queue.getValue()));
         }
         groups.keySet().removeIf(name -> !caller.mayOnGroup(AclOperation.DESCRIBE, name));
     }
 
+    private void addQueue(String group, QueueStatus queue) {
+        if (catalog.topicOfPartition(queue.partitionId()) instanceof Topic topic
+                && SqsTopics.isQueue(topic)
+                && topic.name().equals(group)) {
+            sqsQueues.put(queue.partitionId(), queue);
+        } else {
+            queuesByGroup.computeIfAbsent(group, _ -> new HashMap<>()).put(queue.partitionId(), queue);
+        }
+    }
+
     Inventory inventory(@Nullable String tenant, int journalCount) {
-        List<Inventory.TopicRow> topics = InventoryShare.topicsOf(catalog, tenant).stream()
+        List<Topic> visible = InventoryShare.topicsOf(catalog, tenant).stream()
                 .filter(topic -> caller.mayOnTopic(AclOperation.DESCRIBE, topic.name()))
-                .map(this::topicRow)
                 .toList();
+        List<Inventory.TopicRow> topics = visible.stream().map(this::topicRow).toList();
         topics.forEach(topic -> messagesByTopic.put(topic.name(), topic.messages()));
         return new Inventory(
                 topics,
@@ -59,9 +69,9 @@ final class InventoryJoin {
                         .filter(group -> !group.isQueue())
                         .map(this::groupRow)
                         .toList(),
-                groups.values().stream()
-                        .filter(GroupSummary::isQueue)
-                        .map(this::queueRow)
+                Stream.concat(
+                                groups.values().stream().filter(GroupSummary::isQueue).map(this::queueRow),
+                                visible.stream().filter(SqsTopics::isQueue).map(this::sqsRow))
                         .toList(),
                 journals.size() >= journalCount,
                 journals.size() >= journalCount && !lacksAPartition);
@@ -142,7 +152,20 @@ final class InventoryJoin {
                 counts.unexamined(),
                 List.copyOf(topics),
                 visible.size()
-                        < queuesByGroup.getOrDefault(group.name(), Map.of()).size());
+                        < queuesByGroup.getOrDefault(group.name(), Map.of()).size(),
+                false);
+    }
+
+    private Inventory.QueueRow sqsRow(Topic topic) {
+        String name = caller.namespace().toShort(topic.name());
+        if (sqsQueues.get(topic.partitionId(0)) instanceof QueueStatus queue) {
+            return new Inventory.QueueRow(
+                    name, 0, queue.waiting(), queue.inFlight(), queue.delayed(), queue.dying(), queue.totals().deadLettered(),
+                    queue.parked(), queue.unexamined(), List.of(name), false, true);
+        }
+        // It gets its row at the first receive, so none of its messages has been looked at.
+        long sent = messagesByTopic.getOrDefault(name, 0L);
+        return new Inventory.QueueRow(name, 0, sent, 0, 0, 0, 0, 0, sent, List.of(name), false, true);
     }
 
     private @Nullable String visibleTopicOf(long partitionId) {

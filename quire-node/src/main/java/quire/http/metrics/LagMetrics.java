@@ -63,7 +63,7 @@ final class LagMetrics {
                 .forEach(row -> out.gauge(
                         "quire.queue.waiting.messages",
                         row.waiting(),
-                        "Ready for a worker or unexamined, for the 20 share groups with the most.",
+                        "Ready for a worker or unexamined, for the 20 share groups or SQS queues with the most.",
                         "group",
                         row.name()));
         largest(all.queues(), Inventory.QueueRow::unexamined)

@@ -43,7 +43,7 @@ const KINDS = {
   },
   queues: {
     sort: '-waiting',
-    columns: [named('queue'), reads, numeric('Workers', 'workers'), waitingColumn, numeric('In flight', 'inFlight'),
+    columns: [named('queue'), reads, { ...numeric('Workers', 'workers'), cell: row => row.sqs ? badge('SQS') : count(row.workers) }, waitingColumn, numeric('In flight', 'inFlight'),
       numeric('Delayed', 'delayed'), numeric('Dying', 'dying'), numeric('Dead so far', 'dead'), numeric('Parked', 'parked')],
     advice: () => 'A queue appears once a worker joins a share group.',
   },

@@ -1,4 +1,4 @@
-// One share group's queues, and redriving its dead letters.
+// One SQS queue, or one share group's queues and redriving its dead letters.
 import { api, order } from './api.js';
 import { askToChange } from './dialog.js';
 import { waitingColumn } from './lists.js';
@@ -49,8 +49,9 @@ function describe(queue, mayChange) {
   const redrive = mayChange && Object.assign(button('Redrive…', () => askToRedrive(queue)), { id: 'redrive' });
   return [
     hasHiddenTopics && notice('Some of its topics are hidden from this login, and the figures leave them out.'),
-    figures({ Waiting: waitingColumn.cell(total), 'In flight': count(total.inFlight), Accepted: count(total.accepted),
-      'Dead so far': count(total.dead), ...toRedrive(queue), Oldest: age(total.oldestSeconds), Workers: count(queue.workers) }),
+    figures({ Waiting: waitingColumn.cell(total), 'In flight': count(total.inFlight), [queue.sqs ? 'Deleted' : 'Accepted']: count(total.accepted),
+      'Dead so far': count(total.dead), ...toRedrive(queue), Oldest: age(total.oldestSeconds), ...!queue.sqs && { Workers: count(queue.workers) } }),
+    queue.sqs && faint("This is an SQS queue. Its attributes are set through SQS's API."),
     deadLetterTopic === '' && faint('It has no dead-letter topic, so rejected messages are dropped. Those that fail keep coming, or are parked once they reach its limit on deliveries.'),
     deadLetterTopic === '' && total.parked > 0 && box('line', redrive, faint(`Parked: ${counted(total.parked, 'message')}.`)),
     deadLetterTopic && box('line', redrive, faint('Dead letters go to'), linkTo('topic', deadLetterTopic)),

@@ -1,0 +1,70 @@
+package quire.cli.queue;
+
+import java.util.List;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** One run of {@code --exec}'s command. Its message reaches it only as input, so no shell ever reads a message as code. */
+final class Job {
+    private final ConsumerRecord<byte[], byte[]> message;
+    private final Process process;
+
+    /** Or a worker that is stopped would leave its job running beside the next delivery. */
+    private final Thread stopper = new Thread(this::stop);
+
+    Job(String command, ConsumerRecord<byte[], byte[]> message, byte[] input) throws IOException {
+        this.message = message;
+        var builder = new ProcessBuilder("sh", "-c", command).inheritIO().redirectInput(ProcessBuilder.Redirect.PIPE);
+        builder.environment()
+                .putAll(Map.of(
+                        "QUIRE_TOPIC", message.topic(),
+                        "QUIRE_PARTITION", Integer.toString(message.partition()),
+                        "QUIRE_OFFSET", Long.toString(message.offset()),
+                        "QUIRE_DELIVERIES", message.deliveryCount().orElse((short) 1).toString()));
+        process = builder.start();
+        Runtime.getRuntime().addShutdownHook(stopper);
+        Thread.ofPlatform().daemon().start(() -> feed(input));
+    }
+
+    private void feed(byte[] input) {
+        try (OutputStream stdin = process.getOutputStream()) {
+            stdin.write(input);
+        } catch (IOException _) {
+            // A command needn't read its input.
+        }
+    }
+
+    boolean isFor(ConsumerRecord<?, ?> other) {
+        return other.partition() == message.partition() && other.offset() == message.offset();
+    }
+
+    boolean endsWithin(Duration time) throws InterruptedException {
+        return process.waitFor(time);
+    }
+
+    /** Waits for it. */
+    int exitCode() throws InterruptedException {
+        int code = process.waitFor();
+        try {
+            Runtime.getRuntime().removeShutdownHook(stopper);
+        } catch (IllegalStateException _) {
+            // The JVM is about to halt. A command may answer its signal with 0, though it hasn't done its job.
+            Thread.currentThread().join();
+        }
+        return code;
+    }
+
+    private void stop() {
+        List<ProcessHandle> children = process.descendants().toList();
+        process.destroy();
+        children.forEach(ProcessHandle::destroy);
+    }
+
+    @Override
+    public String toString() {
+        return "the job at offset %d of %s-%d".formatted(message.offset(), message.topic(), message.partition());
+    }
+}

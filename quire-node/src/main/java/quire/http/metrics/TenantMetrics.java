@@ -1,0 +1,69 @@
+package quire.http.metrics;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AclOperation;
+import quire.http.Response;
+import quire.http.inventory.Inventory;
+import quire.http.inventory.TenantInventories;
+import quire.kafka.Caller;
+import quire.model.metadata.Topic;
+
+/** What {@code /api/metrics} says to one tenant, under the names that its login uses. */
+public final class TenantMetrics {
+    private final Scrape out = new Scrape();
+    private final String tenant;
+    private final Caller caller;
+
+    private TenantMetrics(String tenant, Caller caller) {
+        this.tenant = tenant;
+        this.caller = caller;
+    }
+
+    public static Response scrape(TenantInventories.Aged figures, String tenant, Caller caller) {
+        var metrics = new TenantMetrics(tenant, caller);
+        Inventory inventory = figures.inventory();
+        metrics.out.gauge("quire.own.age.seconds", figures.age().toMillis() / 1e3, "How old these figures are.");
+        metrics.out.flag(
+                "quire.own.complete",
+                inventory.complete(),
+                "0 while a failover or a move may have left series out, or made them too low.");
+        metrics.visible(inventory.groups()).forEach(metrics::group);
+        metrics.visible(inventory.queues()).forEach(metrics::queue);
+        return metrics.out.finish();
+    }
+
+    /** A row's figures cover all its topics, so a login must be allowed to describe each of them. */
+    private <R extends Inventory.Row> Stream<R> visible(List<R> rows) {
+        return rows.stream()
+                .filter(row -> Topic.tenantOf(row.name()).equals(tenant))
+                .filter(row -> (row instanceof Inventory.QueueRow queue && queue.sqs())
+                        || caller.mayOnGroup(AclOperation.DESCRIBE, row.name()))
+                .filter(row -> row.topics().stream().allMatch(topic -> caller.mayOnTopic(AclOperation.DESCRIBE, topic)));
+    }
+
+    private void group(Inventory.GroupRow row) {
+        String[] group = {"group", caller.namespace().toShort(row.name())};
+        out.gauge("quire.own.group.lag.messages", row.committedLag(), "In the partitions where it has committed.", group);
+        out.gauge(
+                "quire.own.group.uncommitted.messages",
+                row.lag() - row.committedLag(),
+                "All that its members' other partitions hold.",
+                group);
+        out.gauge("quire.own.group.members", row.members(), "Its consumers.", group);
+    }
+
+    private void queue(Inventory.QueueRow row) {
+        String[] queue = {"queue", caller.namespace().toShort(row.name()), "api", row.sqs() ? "sqs" : "kafka"};
+        out.gauge("quire.own.queue.waiting.messages", row.waiting(), "Ready for a worker, or unexamined.", queue);
+        out.gauge("quire.own.queue.unexamined.messages", row.unexamined(), "Those of the waiting that may be delayed.", queue);
+        out.gauge("quire.own.queue.in.flight.messages", row.inFlight(), "Locked by a worker, or hidden after a receive.", queue);
+        out.gauge("quire.own.queue.delayed.messages", row.delayed(), "Not due yet, or backing off.", queue);
+        out.gauge("quire.own.queue.dying.messages", row.dying(), "Waiting for their dead letters to be written.", queue);
+        out.gauge("quire.own.queue.parked.messages", row.parked(), "Kept for a redrive after their last delivery.", queue);
+        out.counter("quire.own.queue.dead.letters", row.dead(), "Since the queue's start or last reset.", queue);
+        if (!row.sqs()) {
+            out.gauge("quire.own.queue.workers", row.workers(), "A share group's members.", queue);
+        }
+    }
+}
