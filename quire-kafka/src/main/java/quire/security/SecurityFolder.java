@@ -163,6 +163,11 @@ public final class SecurityFolder {
         return certificates.shown().stream().anyMatch(own -> own.names(otherHost));
     }
 
+    boolean namesOnlyInPublic(String otherHost) {
+        CertificateSet shown = certificates;
+        return shown.forClients().names(otherHost) && !shown.forNodes().names(otherHost);
+    }
+
     /** Whether the certificate that Kafka clients are shown names this IPv4 address in its IPv6 form too. */
     public boolean showsClientsMapped(String address) {
         return certificates.forClients().namesMapped(address);

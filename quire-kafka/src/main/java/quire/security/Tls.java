@@ -85,8 +85,16 @@ public final class Tls implements AutoCloseable {
         return folder.forClients().accepting();
     }
 
-    /** Asks for a node's certificate, but lets callers without one go on to give a password. */
-    public SSLEngine engineForOperators() {
+    /**
+     * Asks for a node's certificate, but lets callers without one go on to give a password. A caller that uses a name which only the
+     * public certificate has is shown that one. It can be no node, command or front door, since those go by the node's own host.
+     *
+     * @param serverName from its hello, or empty
+     */
+    public SSLEngine engineForHttp(String serverName) {
+        if (!serverName.isEmpty() && folder.namesOnlyInPublic(serverName)) {
+            return engineForClients();
+        }
         SSLEngine engine = folder.forNodes().accepting();
         engine.setWantClientAuth(true);
         return engine;

@@ -130,12 +130,12 @@ public record GroupDetails(
 
     public static ApiException noSuchGroup(String group) {
         return new ApiException(
-                ApiException.NOT_FOUND, "there is no group " + group + "; `quire group list` shows those that exist");
+                ApiException.NOT_FOUND, "there is no group " + group, "; `quire group list` shows those that exist");
     }
 
     public static ApiException stillActive(String group) {
         return new ApiException(
                 ApiException.CONFLICT,
-                "group " + group + " has members; stop them first (`quire group describe " + group + "` lists them)");
+                "group " + group + " has members; stop them first", " (`quire group describe " + group + "` lists them)");
     }
 }

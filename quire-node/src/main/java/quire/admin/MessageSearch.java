@@ -55,8 +55,11 @@ public final class MessageSearch {
         this.limits = limits;
     }
 
-    /** @param onlyPartitions none for all */
-    public Result run(Admin admin, ClientFactory clients, String topic, List<Integer> onlyPartitions)
+    /**
+     * @param onlyPartitions none for all
+     * @param shown by partition, the last offset that earlier pages have shown. The search goes on beyond it, in its own direction.
+     */
+    public Result run(Admin admin, ClientFactory clients, String topic, List<Integer> onlyPartitions, Map<Integer, Long> shown)
             throws InterruptedException {
         try (var reader = new TopicReader(admin, clients, topic, limits)) {
             List<TopicPartition> partitions = reader.partitions().stream()
@@ -68,7 +71,14 @@ public final class MessageSearch {
             }
             Map<TopicPartition, Long> starts = Offsets.ofPlace(wantsLatest ? "start" : place, admin, partitions);
             Map<TopicPartition, Long> ends = Offsets.at(OffsetSpec.latest(), admin, partitions);
-            starts.entrySet().removeAll(ends.entrySet());
+            shown.forEach((index, last) -> {
+                if (wantsLatest) {
+                    ends.computeIfPresent(new TopicPartition(topic, index), (_, end) -> Math.min(end, last));
+                } else {
+                    starts.computeIfPresent(new TopicPartition(topic, index), (_, start) -> Math.max(start, last + 1));
+                }
+            });
+            starts.entrySet().removeIf(start -> start.getValue() >= ends.getOrDefault(start.getKey(), 0L));
             int back = text.isEmpty() ? SHOWN : Math.max(SHOWN, SEARCHED_BACK / Math.max(1, starts.size()));
             List<ShownMessage> best = List.of();
             for (var start : starts.entrySet()) {

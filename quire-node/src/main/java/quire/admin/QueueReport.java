@@ -76,7 +76,7 @@ public record QueueReport(
 
     private static ApiException noSuchGroup(String group) {
         return new ApiException(
-                ApiException.NOT_FOUND, "there is no share group " + group + "; `quire queue list` shows those that exist");
+                ApiException.NOT_FOUND, "there is no share group " + group, "; `quire queue list` shows those that exist");
     }
 
     /** The share group of that name, or else the SQS queue. */

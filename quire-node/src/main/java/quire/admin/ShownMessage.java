@@ -92,14 +92,25 @@ public record ShownMessage(
 
     /** It compares bytes, as Latin-1, so that a step may end within a character. */
     private static boolean contains(byte[] start, RecordFields rest, String text) throws IOException {
-        String wanted = new String(text.getBytes(UTF_8), ISO_8859_1);
+        String wanted = folded(text.getBytes(UTF_8));
         String window = "";
         for (byte[] step = start; step.length > 0; step = rest.readNBytes(VALUE_BYTES)) {
-            window = window.substring(Math.max(0, window.length() - wanted.length())) + new String(step, ISO_8859_1);
+            window = window.substring(Math.max(0, window.length() - wanted.length())) + folded(step);
             if (window.contains(wanted)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Only ASCII's letters can be put in lower case a byte at a time. */
+    private static String folded(byte[] bytes) {
+        byte[] lower = bytes.clone();
+        for (int i = 0; i < lower.length; i++) {
+            if (lower[i] >= 'A' && lower[i] <= 'Z') {
+                lower[i] = (byte) (lower[i] - 'A' + 'a');
+            }
+        }
+        return new String(lower, ISO_8859_1);
     }
 }

@@ -19,11 +19,23 @@ public final class ApiException extends RuntimeException {
 
     private final int status;
     private final String reason;
+    private final String plainReason;
 
     public ApiException(int status, String reason) {
-        super(reason);
+        this(status, reason, "");
+    }
+
+    /** @param commandAdvice follows the reason for somebody who has the command line */
+    public ApiException(int status, String reason, String commandAdvice) {
+        super(reason + commandAdvice);
         this.status = status;
-        this.reason = reason;
+        this.reason = reason + commandAdvice;
+        this.plainReason = reason;
+    }
+
+    /** For the console's users. */
+    ApiException withoutCommands() {
+        return reason.equals(plainReason) ? this : new ApiException(status, plainReason);
     }
 
     static ApiException busy() {

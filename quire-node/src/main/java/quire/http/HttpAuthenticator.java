@@ -40,6 +40,7 @@ public final class HttpAuthenticator {
             "/api/node/ledgers",
             "/api/node/bills",
             "/api/node/inventory",
+            "/api/node/use",
             "/api/node/refusals");
 
     static final String LOG_IN = "POST /api/session";
@@ -59,7 +60,12 @@ public final class HttpAuthenticator {
             "POST /api/group/seek",
             "GET /api/queue",
             "POST /api/queue/redrive",
+            "POST /api/topic/create",
+            "POST /api/queue/create",
+            "POST /api/topic/send",
+            "GET /api/connection",
             "GET /api/account",
+            "GET /api/account/use",
             "GET /api/account/bills",
             "GET /api/account/refusals",
             "GET /api/metrics",

@@ -2,6 +2,9 @@ package quire.http;
 
 import static quire.model.WatchedFuture.completedFuture;
 
+import quire.http.console.QuotaSurvey;
+import quire.http.console.CallerClients;
+import quire.http.console.SetupRoutes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -68,6 +71,7 @@ final class HttpRoutes {
     private final SharedAnswer<Inventory> inventory;
     private final ListRoutes lists;
     private final ClientRoutes clients;
+    private final SetupRoutes setup;
     private final AccountRoutes account;
     private final Semaphore tenantsRequests = new Semaphore(TenantAdmission.MOST_AT_ONCE);
     private final Semaphore shares = new Semaphore(SHARES_AT_ONCE);
@@ -84,7 +88,9 @@ final class HttpRoutes {
         this.usage = new UsageRoutes(node);
         this.inventory = new SharedAnswer<>(Duration.ofSeconds(1), () -> Inventory.take(node, null, Caller.ANYONE));
         this.lists = new ListRoutes(node, inventory);
-        this.clients = new ClientRoutes(node, inventory);
+        var kafka = new CallerClients(node, inventory);
+        this.clients = new ClientRoutes(node, kafka);
+        this.setup = new SetupRoutes(node, kafka);
         this.account = new AccountRoutes(node, usage);
         addNodeRoutes();
         addConsoleRoutes();
@@ -152,11 +158,16 @@ final class HttpRoutes {
         table.add("GET /api/list/groups?q&tenant&topic&page&sort", forConsole(lists::groups));
         table.add("GET /api/list/queues?q&tenant&topic&page&sort", forConsole(lists::queues));
         table.add("GET /api/topic?name&page", forConsole(clients::topic));
-        table.add("GET /api/topic/messages?name&partition&from&q", forConsole(clients::messages));
+        table.add("GET /api/topic/messages?name&partition&from&past&q", forConsole(clients::messages));
         table.add("GET /api/group?name&page&sort", forConsole(clients::group));
         table.add("POST /api/group/seek?name&to&topic&partition&back-only&dry-run", forConsole(clients::seek));
         table.add("GET /api/queue?name&page&sort", forConsole(clients::queue));
         table.add("POST /api/queue/redrive?name&count&dry-run", forConsole(clients::redrive));
+        table.add("POST /api/topic/create?name&partitions", forConsole(setup::createTopic));
+        table.add("POST /api/queue/create?name&topic&partitions", forConsole(setup::createQueue));
+        table.addWithBody("POST /api/topic/send?name", forConsole(setup::send));
+        table.add("GET /api/connection", forConsole(setup::connection));
+        table.add("GET /api/account/use?tenant", forConsole(account::use));
         table.add("GET /api/account?tenant", forConsole(account::describe));
         table.add("GET /api/account/bills?tenant&from&to", forConsole(account::bills));
         table.add("GET /api/account/refusals?tenant", forConsole(account::refusals));
@@ -169,6 +180,9 @@ final class HttpRoutes {
                         () -> Response.bytes(
                                 InventoryShare.of(node, request.has("tenant") ? request.text("tenant") : null)
                                         .encode())));
+        table.add(
+                "GET /api/node/use?tenant",
+                request -> within(shares, () -> Response.json(new QuotaSurvey(node, request.text("tenant")).ofThisNode())));
         table.add(
                 "GET /api/node/refusals?tenant&id",
                 request -> within(
@@ -271,7 +285,13 @@ final class HttpRoutes {
 
     private RouteTable.Handler forConsole(Function<Request, Response> work) {
         return request -> within(
-                request.pass().caller().isUnrestricted() ? slowRequests : tenantsRequests, () -> work.apply(request));
+                request.pass().caller().isUnrestricted() ? slowRequests : tenantsRequests, () -> {
+                    try {
+                        return work.apply(request);
+                    } catch (ApiException e) {
+                        throw e.withoutCommands();
+                    }
+                });
     }
 
     private CompletableFuture<Response> surveying(Supplier<Response> work) {

@@ -1,5 +1,6 @@
 package quire.http;
 
+import quire.feature.quotas.Held;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,7 @@ public interface NodeView {
     /** For an answer that lists things, or says that one is missing. It may wait a second, so not for the port's thread. */
     default Catalog syncedCatalog() {
         if (!broker().sync().join()) {
-            throw new ApiException(ApiException.UNAVAILABLE, "no controller answered; see `quire status`");
+            throw new ApiException(ApiException.UNAVAILABLE, "no controller answered", "; see `quire status`");
         }
         return broker().cluster().catalog();
     }
@@ -92,6 +93,12 @@ public interface NodeView {
     long busyTurnNanos();
 
     GroupStats groups();
+
+    /** What the tenant's groups hold on this node. */
+    Held groupsOf(String tenant);
+
+    /** The bytes a second that this node has lately acknowledged for the tenant. */
+    CompletableFuture<Long> writeRateOf(String tenant);
 
     /** See {@link quire.groups.Groups#summarise}. */
     CompletableFuture<List<GroupSummary>> groupsIn(int journal, Caller caller);

@@ -1,5 +1,6 @@
 package quire.node;
 
+import quire.feature.quotas.Held;
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
@@ -326,6 +327,16 @@ public final class Node implements NodeView {
     @Override
     public CompletableFuture<List<GroupSummary>> groupsIn(int journal, Caller caller) {
         return groups.summarise(caller, journal);
+    }
+
+    @Override
+    public Held groupsOf(String tenant) {
+        return groups.holdings().here(tenant);
+    }
+
+    @Override
+    public CompletableFuture<Long> writeRateOf(String tenant) {
+        return host.ask(engine -> engine.writeRateOf(tenant));
     }
 
     @Override

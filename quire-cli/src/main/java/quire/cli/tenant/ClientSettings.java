@@ -1,5 +1,6 @@
 package quire.cli.tenant;
 
+import quire.admin.BootstrapServers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,9 +30,6 @@ import quire.security.Secrets;
 
 /** Writes all that a tenant's clients need in order to connect. */
 final class ClientSettings {
-    /** Clients need only one to answer, and then learn of the rest. */
-    private static final int MOST_BOOTSTRAP_NODES = 5;
-
     @Option(
             names = "--client-settings",
             paramLabel = "DIR",
@@ -84,14 +82,9 @@ final class ClientSettings {
         }
     }
 
-    /** Clients may be told other addresses than the operator uses, such as a front door's. */
     private static String advertisedBy(Bootstrap cluster) {
         try (Admin admin = KafkaClients.of(cluster).admin()) {
-            return Answers.await(admin.describeCluster().nodes()).stream()
-                    .sorted(Comparator.comparingInt(Node::id))
-                    .limit(MOST_BOOTSTRAP_NODES)
-                    .map(node -> new Address(node.host(), node.port()).toString())
-                    .collect(Collectors.joining(","));
+            return String.join(",", BootstrapServers.advertisedTo(admin));
         } catch (KafkaException e) {
             throw KafkaClients.explain(e);
         } catch (InterruptedException _) {

@@ -3,6 +3,7 @@ package quire.cli.topic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import quire.admin.SettingChanges;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +42,7 @@ class TopicAlterTest {
 
     @Test
     void sizesAndTimesAreSentAsBareNumbers() {
-        assertThat(TopicCommand.withoutUnits(
+        assertThat(SettingChanges.withoutUnits(
                         Map.of("retention.ms", "7d", "retention.bytes", "1GiB", "cleanup.policy", "delete")))
                 .isEqualTo(Map.of(
                         "retention.ms", "604800000", "retention.bytes", "1073741824", "cleanup.policy", "delete"));

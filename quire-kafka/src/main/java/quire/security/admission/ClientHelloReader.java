@@ -21,8 +21,11 @@ final class ClientHelloReader extends ByteToMessageDecoder {
     private static final int MAX_PIECES = 64;
 
     interface Listener {
-        /** @param isSmall if so, the connection holds little memory however long it waits */
-        void heard(boolean isSmall);
+        /**
+         * @param isSmall if so, the connection holds little memory however long it waits
+         * @param records only to be looked at, and only during the call
+         */
+        void heard(boolean isSmall, ByteBuf records);
     }
 
     private final Listener onHello;
@@ -42,7 +45,7 @@ final class ClientHelloReader extends ByteToMessageDecoder {
         } else if (!hasHello && isWhole(in.slice())) {
             hasHello = true;
             isSmall = in.readableBytes() <= SMALL_HELLO_BYTES;
-            onHello.heard(isSmall);
+            onHello.heard(isSmall, in);
         } else if (++reads > MAX_PIECES || in.readableBytes() > 2 * (isSmall ? SMALL_HELLO_BYTES : MAX_HELLO_BYTES)) {
             throw new SSLException("a hello in too many pieces, or too much after it");
         }

@@ -1,5 +1,6 @@
 package quire.security.admission;
 
+import java.util.function.Supplier;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -146,7 +147,7 @@ public final class GuardedPort implements AutoCloseable {
             stranger.moveTo(loggingIn);
             service.serve(channel);
         } else {
-            channel.pipeline().addLast(new ClientHelloReader(isSmall -> onHello(channel, stranger, secure, isSmall)));
+            channel.pipeline().addLast(new ClientHelloReader((isSmall, hello) -> onHello(channel, stranger, kind.enginesFor(hello, secure), isSmall)));
             stranger.moveTo(silent);
         }
     }
@@ -157,14 +158,14 @@ public final class GuardedPort implements AutoCloseable {
      * begins few of them between its rounds of accepting. Nothing tells a new honest caller from the crowd until it has been
      * answered, so it waits in a borrowed place if it can, where it isn't displaced.
      */
-    private void onHello(SocketChannel channel, UnauthenticatedConnection stranger, Tls secure, boolean isSmall) {
+    private void onHello(SocketChannel channel, UnauthenticatedConnection stranger, Supplier<SSLEngine> engines, boolean isSmall) {
         boolean mustWait = switch (stranger.reputation()) {
             case HAS_LOGGED_IN -> false;
             case UNKNOWN -> loggingIn.isCrowded();
             case HAS_ONLY_FAILED -> true;
         };
         if (!mustWait) {
-            shakeHands(channel, stranger, kind.newEngine(secure));
+            shakeHands(channel, stranger, engines.get());
             return;
         }
         if (!isSmall || !stranger.tryBorrowPlace()) {
@@ -175,11 +176,11 @@ public final class GuardedPort implements AutoCloseable {
                 return channel.eventLoop().submit(() -> {
                     if (channel.isActive()) {
                         stranger.judgeAgain();
-                        onHello(channel, stranger, secure, isSmall);
+                        onHello(channel, stranger, engines, isSmall);
                     }
                 });
             }
-            SSLEngine engine = kind.newEngine(secure);
+            SSLEngine engine = engines.get();
             return FairWorkers.awaitNextRound(channel.eventLoop(), () -> shakeHands(channel, stranger, engine));
         });
     }

@@ -1,17 +1,18 @@
 package quire.security.admission;
 
+import io.netty.buffer.ByteBuf;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import quire.security.Tls;
 
 /** What differs between a node's four ports while a caller is unknown. */
 public enum PortKind {
-    CLIENTS(Tls::engineForClients),
-    PEERS(Tls::engineForNodes),
-    QUORUM(Tls::engineForNodes),
-    HTTP(Tls::engineForOperators);
+    CLIENTS,
+    PEERS,
+    QUORUM,
+    HTTP;
 
     private static final int MOST_PLACES = 1024;
     private static final int LEAST_PLACES = 64;
@@ -27,15 +28,16 @@ public enum PortKind {
     private static final int MOST_WAITING_HELLOS = 16_384;
     private static final int HEAP_BYTES_PER_WAITING_HELLO = 128 << 10;
 
-    @SuppressWarnings("ImmutableEnumChecker") // Method references have no state.
-    private final Function<Tls, SSLEngine> engines;
-
-    PortKind(Function<Tls, SSLEngine> engines) {
-        this.engines = engines;
-    }
-
-    SSLEngine newEngine(Tls tls) {
-        return engines.apply(tls);
+    /** It keeps nothing of the hello's buffer. */
+    Supplier<SSLEngine> enginesFor(ByteBuf hello, Tls tls) {
+        return switch (this) {
+            case CLIENTS -> tls::engineForClients;
+            case PEERS, QUORUM -> tls::engineForNodes;
+            case HTTP -> {
+                String name = ServerName.in(hello);
+                yield () -> tls.engineForHttp(name);
+            }
+        };
     }
 
     boolean isBetweenNodes() {

@@ -1,5 +1,6 @@
 package quire.http.client;
 
+import quire.http.report.QuotaUse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -195,6 +196,10 @@ public final class ApiClient {
         return List.of(Json.read(
                 call("GET", "api/node/refusals?tenant=" + escape(tenant) + "&id=" + tenantId),
                 RecentRefusals.Repeated[].class));
+    }
+
+    public QuotaUse quotaUse(String tenant) throws IOException {
+        return Json.read(call("GET", "api/node/use?tenant=" + escape(tenant)), QuotaUse.class);
     }
 
     public Holdings holdings() throws IOException {

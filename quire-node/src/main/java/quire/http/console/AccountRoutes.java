@@ -36,24 +36,37 @@ public record AccountRoutes(NodeView node, UsageRoutes usage, TenantInventories 
                 new TenantInventories(
                         () -> node.broker().cluster().catalog().tenants(),
                         tenant -> Inventory.take(node, tenant, Caller.ANYONE),
-                        () -> Inventory.take(node, null, Caller.ANYONE)));
+                        () -> Inventory.take(node, null, Caller.ANYONE), System::nanoTime));
     }
 
-    /** @param tenant null for an operator, and for everybody while authentication is off */
-    record Identity(@Nullable String login, @Nullable String tenant, boolean restricted) {}
+    /**
+     * @param tenant null for an operator, and for everybody while authentication is off
+     * @param namePrefix what a tenant's login must begin its names with
+     */
+    record Identity(@Nullable String login, @Nullable String tenant, boolean restricted, @Nullable String namePrefix) {}
 
     public Response identity(Request request) {
         HttpAuthenticator.Pass pass = request.pass();
         return Response.json(new Identity(
                 pass.login() == null ? null : pass.name(),
                 pass.caller().tenant(),
-                !pass.caller().mayDoAnything()));
+                !pass.caller().mayDoAnything(),
+                pass.caller().tenant() instanceof String tenant ? namePrefixOf(tenant, pass.caller()) : null));
+    }
+
+    private static String namePrefixOf(String tenant, Caller caller) {
+        return caller.mayName(caller.namespace().toFull("name")) ? "" : tenant + ".";
     }
 
     /** It takes the rights that logins and quotas take on the Kafka port. */
     public Response describe(Request request) {
         return Response.json(TenantReport.of(
                 tenantOf(request, AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS), node.syncedCatalog()));
+    }
+
+    /** It takes the right that usage does. */
+    public Response use(Request request) {
+        return Response.json(new QuotaSurvey(node, tenantOf(request, AclOperation.DESCRIBE_CONFIGS)).ofCluster());
     }
 
     public Response metrics(Request request) {

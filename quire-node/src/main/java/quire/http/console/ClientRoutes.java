@@ -1,5 +1,9 @@
 package quire.http.console;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Map;
+import java.util.HashMap;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -45,9 +49,8 @@ public final class ClientRoutes {
 
     private static final int LONGEST_SEARCH_TEXT = 200;
 
-    private interface Work {
-        Object run(Admin admin, LoginClients clients) throws InterruptedException;
-    }
+    /** Its separators need no escapes in a URL. */
+    private static final Pattern PARTITION_AND_OFFSET = Pattern.compile("(\\d{1,9})\\.(\\d{1,18})");
 
     record TopicView(String name, @Nullable SortedMap<String, String> settings, Page<TopicDetails.Partition> list) {}
 
@@ -74,19 +77,11 @@ public final class ClientRoutes {
             Page<QueueReport.OfPartition> list) {}
 
     private final NodeView node;
-    private final SharedAnswer<Inventory> everything;
-    private final SharedAnswer<String> publicCertificates;
-    private final LargeReads largeReads = new LargeReads();
+    private final CallerClients kafka;
 
-    public ClientRoutes(NodeView node, SharedAnswer<Inventory> everything) {
+    public ClientRoutes(NodeView node, CallerClients kafka) {
         this.node = node;
-        this.everything = everything;
-        this.publicCertificates = new SharedAnswer<>(
-                Duration.ofSeconds(5),
-                () -> ClusterSurvey.askAll(node, false, false).values().stream()
-                        .map(NodeStatusReport::publicCertificate)
-                        .filter(Objects::nonNull)
-                        .collect(Collectors.joining()));
+        this.kafka = kafka;
     }
 
     public Response topic(Request request) {
@@ -94,7 +89,7 @@ public final class ClientRoutes {
         Caller caller = request.pass().caller();
         Topic known = caller.see(node.syncedCatalog().topic(caller.namespace().toFull(name)));
         int page = Page.numberIn(request, known == null ? 0 : known.partitionCount());
-        return asCaller(request, (admin, _) -> {
+        return kafka.asCaller(request, (admin, _) -> {
             TopicDetails topic = TopicDetails.fetch(
                     admin,
                     name,
@@ -112,15 +107,28 @@ public final class ClientRoutes {
         if (text.length() > LONGEST_SEARCH_TEXT) {
             throw new InputException("the text to find may have " + LONGEST_SEARCH_TEXT + " characters at most");
         }
-        return reading(
+        Map<Integer, Long> shown = offsetsIn(request.text("past", ""));
+        return kafka.reading(
                 request,
                 (admin, clients) -> new MessageSearch(
                                 request.text("from", "end"), text, ReadLimits.inANode(SEARCH_TIME))
-                        .run(admin, clients, request.text("name"), request.numbers("partition")));
+                        .run(admin, clients, request.text("name"), request.numbers("partition"), shown));
+    }
+
+    private static Map<Integer, Long> offsetsIn(String list) {
+        Map<Integer, Long> offsets = new HashMap<>();
+        for (String item : list.isEmpty() ? new String[0] : list.split("_", -1)) {
+            Matcher pair = PARTITION_AND_OFFSET.matcher(item);
+            if (!pair.matches()) {
+                throw new InputException("past must list partitions with an offset each, such as 0.49_3.12");
+            }
+            offsets.put(Integer.parseInt(pair.group(1)), Long.parseLong(pair.group(2)));
+        }
+        return offsets;
     }
 
     public Response group(Request request) {
-        return asCaller(request, (admin, clients) -> {
+        return kafka.asCaller(request, (admin, clients) -> {
             GroupDetails group = GroupDetails.fetch(admin, clients, request.text("name"));
             return new GroupView(
                     group.group(),
@@ -146,7 +154,7 @@ public final class ClientRoutes {
                 request.numbers("partition"),
                 request.flag("back-only"),
                 request.flag("dry-run"));
-        return asCaller(request, (admin, clients) -> {
+        return kafka.asCaller(request, (admin, clients) -> {
             Caller caller = request.pass().caller();
             // A preview commits nothing, so the Kafka port wouldn't refuse it.
             if (seek.dryRun()
@@ -154,13 +162,13 @@ public final class ClientRoutes {
                 throw GroupAuthorizationException.forGroupId(seek.group());
             }
             List<GroupSeek.Move> moves = seek.run(admin, clients);
-            noteChange(request, "SeekGroup " + seek.group() + " to " + seek.place());
+            kafka.noteChange(request, "SeekGroup " + seek.group() + " to " + seek.place());
             return moves;
         });
     }
 
     public Response queue(Request request) {
-        return asCaller(request, (admin, clients) -> {
+        return kafka.asCaller(request, (admin, clients) -> {
             QueueReport queue = QueueReport.fetchAny(admin, clients, request.text("name"));
             Caller caller = request.pass().caller();
             boolean seesSettings = !queue.sqs() && caller.mayOnGroup(
@@ -190,80 +198,11 @@ public final class ClientRoutes {
         if (most < 0) {
             throw new ApiException(ApiException.BAD_REQUEST, "count can't be negative");
         }
-        return reading(request, (admin, clients) -> {
+        return kafka.reading(request, (admin, clients) -> {
             Redrive.Result result = new Redrive(name, most, request.flag("dry-run"), ReadLimits.inANode(REDRIVE_TIME))
                     .run(admin, clients);
-            noteChange(request, "Redrive " + result.redriven() + " of " + name);
+            kafka.noteChange(request, "Redrive " + result.redriven() + " of " + name);
             return result;
         });
-    }
-
-    /** The Kafka port sees only this node's address, and not the user's. */
-    private void noteChange(Request request, String action) {
-        if (!request.flag("dry-run")) {
-            request.pass().audit(action, "done");
-            if (request.pass().caller().isUnrestricted()) {
-                everything.expire();
-            }
-        }
-    }
-
-    private Response reading(Request request, Work work) {
-        return asCaller(request, (admin, clients) -> {
-            // A small reply may inflate.
-            clients.takeTurn();
-            return work.run(admin, clients);
-        });
-    }
-
-    private Response asCaller(Request request, Work work) {
-        if (request.pass().caller().rights() != null) {
-            var _ = node.syncedCatalog();
-        }
-        if (request.pass().caller().rights() instanceof LoginRights rights && rights.dependOnAddress()) {
-            // The Kafka port would judge it by this node's address.
-            throw new ApiException(
-                    ApiException.FORBIDDEN, "this login has ACLs that name hosts, so the console shows it only lists");
-        }
-        LargeReads.Turn turn = largeReads.turnFor(request.pass().caller().tenant());
-        var clients = new LoginClients(
-                node,
-                request.pass(),
-                turn,
-                () -> publicCertificates.get().join().value());
-        Admin admin = clients.admin();
-        try (turn) {
-            return Response.json(work.run(admin, clients));
-        } catch (KafkaException e) {
-            throw explain(Answers.causeOf(e));
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            throw new ApiException(ApiException.UNAVAILABLE, "the node is stopping");
-        } finally {
-            admin.close(Duration.ZERO);
-        }
-    }
-
-    private static ApiException explain(Throwable cause) {
-        return switch (cause) {
-            case GroupAuthorizationException _ ->
-                new ApiException(
-                        ApiException.FORBIDDEN,
-                        "this login isn't authorized for that: it needs Describe to see a group, and Read to move it");
-            case TopicAuthorizationException _ ->
-                new ApiException(
-                        ApiException.FORBIDDEN,
-                        "this login isn't authorized for that: it needs Describe to see a topic, Read for its messages and offsets, and Write to redrive to it");
-            case AuthorizationException _ ->
-                new ApiException(ApiException.FORBIDDEN, "this login isn't authorized for that");
-            case RetriableException _ ->
-                new ApiException(
-                        ApiException.UNAVAILABLE,
-                        "the cluster didn't answer in time, as when a node has failed or a quota is used up; try again");
-            default ->
-                new ApiException(
-                        ApiException.CONFLICT,
-                        Objects.toString(cause.getMessage(), cause.getClass().getSimpleName()));
-        };
     }
 }

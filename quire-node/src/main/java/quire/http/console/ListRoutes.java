@@ -1,5 +1,6 @@
 package quire.http.console;
 
+import java.util.Locale;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -37,10 +38,10 @@ public record ListRoutes(NodeView node, SharedAnswer<Inventory> everything) {
 
     private <R extends Record & Inventory.Row> Response list(Request request, Function<Inventory, List<R>> rowsOf) {
         Inventory inventory = inventoryFor(request);
-        String text = request.text("q", "");
+        String text = folded(request.text("q", ""));
         String topic = request.text("topic", "");
         List<R> rows = rowsOf.apply(inventory).stream()
-                .filter(row -> row.name().contains(text)
+                .filter(row -> folded(row.name()).contains(text)
                         && (topic.isEmpty() || row.topics().contains(topic)))
                 .toList();
         return Response.json(
@@ -49,7 +50,7 @@ public record ListRoutes(NodeView node, SharedAnswer<Inventory> everything) {
 
     /** Names begin with their tenant, so for an operator "acme." finds that tenant with its topics and groups. */
     public Response search(Request request) {
-        String text = request.text("q");
+        String text = folded(request.text("q"));
         Inventory inventory = inventoryFor(request);
         if (!inventory.hasAllNames()) {
             throw new ApiException(ApiException.UNAVAILABLE, "not every node listed its groups");
@@ -65,12 +66,16 @@ public record ListRoutes(NodeView node, SharedAnswer<Inventory> everything) {
     private static List<String> best(List<? extends Inventory.Row> rows, String text, String suffix) {
         return rows.stream()
                 .map(Inventory.Row::name)
-                .filter(name -> name.concat(suffix).contains(text))
+                .filter(name -> folded(name + suffix).contains(text))
                 .sorted(Comparator.comparingInt(
-                                (String name) -> name.concat(suffix).indexOf(text))
+                                (String name) -> folded(name + suffix).indexOf(text))
                         .thenComparing(name -> name))
                 .limit(MATCHES_SHOWN)
                 .toList();
+    }
+
+    private static String folded(String text) {
+        return text.toLowerCase(Locale.ROOT);
     }
 
     private List<Inventory.TenantRow> tenantsOf(Inventory inventory) {

@@ -1,5 +1,6 @@
 package quire.http.console;
 
+import quire.security.Scram;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,19 +64,18 @@ final class LoginClients extends ClientFactory {
                 2 * TIMEOUT_MILLIS));
         if (node.tls() instanceof Tls tls) {
             own.putAll(Objects.requireNonNull(pass.login()).forJava());
-            if (node.broker().cluster().catalog().tenants().login(pass.name()) instanceof Login stored) {
-                // A tenant may have set its password for one mechanism only.
-                own.put(
-                        "sasl.mechanism",
-                        Verifier.decode(stored.verifier())
-                                .credentials()
-                                .getFirst()
-                                .scram()
-                                .mechanism());
-            }
+            own.put("sasl.mechanism", mechanismOf(pass.name(), node));
             own.put("ssl.truststore.type", "PEM");
             own.put("ssl.truststore.certificates", tls.folder().trustedByClients() + "\n" + publicCertificates.get());
         }
+    }
+
+    /** A tenant may have set its password for one mechanism only. */
+    static String mechanismOf(String login, NodeView node) {
+        Scram scram = node.broker().cluster().catalog().tenants().login(login) instanceof Login stored
+                ? Verifier.decode(stored.verifier()).credentials().getFirst().scram()
+                : Scram.SHA_256;
+        return scram.mechanism();
     }
 
     @Override

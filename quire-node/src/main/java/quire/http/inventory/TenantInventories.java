@@ -1,5 +1,6 @@
 package quire.http.inventory;
 
+import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Function;
@@ -28,9 +29,12 @@ public final class TenantInventories {
     private final Supplier<Tenants> tenants;
     private final Function<String, Inventory> ofTenant;
     private final SharedAnswer<Shared> shared;
-    private final TokenBucket fresh = new TokenBucket(System.nanoTime());
+    private final LongSupplier nanos;
+    private final TokenBucket fresh;
 
-    public TenantInventories(Supplier<Tenants> tenants, Function<String, Inventory> ofTenant, Supplier<Inventory> ofAll) {
+    public TenantInventories(Supplier<Tenants> tenants, Function<String, Inventory> ofTenant, Supplier<Inventory> ofAll, LongSupplier nanos) {
+        this.nanos = nanos;
+        this.fresh = new TokenBucket(nanos.getAsLong());
         this.tenants = tenants;
         this.ofTenant = ofTenant;
         this.shared = new SharedAnswer<>(
@@ -50,7 +54,7 @@ public final class TenantInventories {
     }
 
     private synchronized boolean mayAskAfresh() {
-        long now = System.nanoTime();
+        long now = nanos.getAsLong();
         boolean may = fresh.waitMillis(FRESH_PER_SECOND, now) == 0;
         if (may) {
             fresh.spend(1, FRESH_PER_SECOND, now);

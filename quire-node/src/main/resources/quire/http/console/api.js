@@ -22,10 +22,11 @@ function startAfresh() {
 // A page that the browser brings back from its history has missed the other tabs' changes.
 ['storage', 'pageshow'].forEach(event => addEventListener(event, () => localStorage.getItem(TOKEN) !== token && startAfresh()));
 
-async function ask(method, path, parameters, authorization, timeoutMillis = TIMEOUT_MILLIS) {
+async function ask(method, path, parameters, authorization, { timeoutMillis = TIMEOUT_MILLIS, body } = {}) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null && value !== ''));
   const response = await fetch(`api/${path}?${query}`, {
     method,
+    body: body && JSON.stringify(body),
     credentials: 'omit',
     headers: { 'Content-Type': 'application/json', ...authorization && { Authorization: authorization } },
     signal: AbortSignal.timeout(timeoutMillis),
@@ -38,9 +39,9 @@ async function ask(method, path, parameters, authorization, timeoutMillis = TIME
   return response.json();
 }
 
-async function inSession(method, path, parameters, timeoutMillis) {
+async function inSession(method, path, parameters, options) {
   try {
-    const answer = await ask(method, path, parameters, token && `Bearer ${token}`, timeoutMillis);
+    const answer = await ask(method, path, parameters, token && `Bearer ${token}`, options);
     hasShownSession = token !== null;
     return answer;
   } catch (failure) {
@@ -60,19 +61,22 @@ function forgetSession() {
 
 export const needsLogin = failure => failure.status === UNAUTHORIZED;
 
-export async function api(path, parameters = {}, timeoutMillis) {
+/** A request that is refused for coming too soon has done nothing. */
+async function patiently(...request) {
   try {
-    return await inSession('GET', path, parameters, timeoutMillis);
+    return await inSession(...request);
   } catch (failure) {
     if (failure.status !== TOO_MANY_REQUESTS) {
       throw failure;
     }
     await new Promise(resume => setTimeout(resume, 1000));
-    return inSession('GET', path, parameters, timeoutMillis);
+    return inSession(...request);
   }
 }
 
-export const order = (path, parameters) => inSession('POST', path, parameters);
+export const api = (path, parameters = {}, timeoutMillis) => patiently('GET', path, parameters, { timeoutMillis });
+
+export const order = (path, parameters, body) => patiently('POST', path, parameters, { body });
 
 export async function logIn(name, password) {
   const pair = btoa(String.fromCharCode(...new TextEncoder().encode(`${name}:${password}`)));

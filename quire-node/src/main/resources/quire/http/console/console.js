@@ -1,5 +1,6 @@
 // Logs in, and shows the view that the address names.
 import { api, logIn, logOut, needsLogin } from './api.js';
+import { showConnect } from './connect.js';
 import { showGroup } from './group.js';
 import { showList } from './lists.js';
 import { showOverview } from './overview.js';
@@ -18,6 +19,7 @@ const viewsFor = user => new Map(Object.entries({
   topics: { title: 'Topics', show: showList },
   groups: { title: 'Groups', show: showList },
   queues: { title: 'Queues', show: showList },
+  connect: { title: 'Connect', show: showConnect },
   topic: { parent: 'topics', show: showTopic },
   group: { parent: 'groups', show: showGroup },
   queue: { parent: 'queues', show: showQueue },

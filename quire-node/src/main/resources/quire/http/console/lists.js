@@ -3,6 +3,7 @@ import { api } from './api.js';
 import { badge, box, code, count, element, empty, faint, notice, size } from './page.js';
 import { panel } from './panel.js';
 import { addressOf, here, link, linkTo, whenTyped } from './place.js';
+import { createButton } from './setup.js';
 import { numeric, pagedTable } from './table.js';
 
 const TOPICS_SHOWN = 3;
@@ -33,7 +34,7 @@ const KINDS = {
   topics: {
     sort: 'name',
     columns: [named('topic'), numeric('Partitions', 'partitions'), numeric('Messages', 'messages'), numeric('Size', 'bytes', size)],
-    advice: () => ['Create one with any Kafka client, or with ', code('quire topic create NAME')],
+    advice: () => 'Create one here, or with any Kafka client.',
   },
   groups: {
     sort: '-committedLag',
@@ -45,7 +46,7 @@ const KINDS = {
     sort: '-waiting',
     columns: [named('queue'), reads, { ...numeric('Workers', 'workers'), cell: row => row.sqs ? badge('SQS') : count(row.workers) }, waitingColumn, numeric('In flight', 'inFlight'),
       numeric('Delayed', 'delayed'), numeric('Dying', 'dying'), numeric('Dead so far', 'dead'), numeric('Parked', 'parked')],
-    advice: () => 'A queue appears once a worker joins a share group.',
+    advice: () => "Create one here, or with any of SQS's clients.",
   },
 };
 
@@ -61,11 +62,12 @@ export function listPanel(kind, only = {}) {
   ]);
 }
 
-export function showList({ view, q = '', tenant }) {
+export function showList({ view, q = '', tenant }, user) {
   const filter = element('input', { id: 'filter', type: 'search', value: q, placeholder: `Filter ${view}`, ariaLabel: `Filter ${view}` });
   return [
     box('line', whenTyped(filter, text => location.replace(addressOf({ ...here(), q: text, page: null }))),
-      tenant && [faint('Only those of'), linkTo('tenant', tenant), link('Show all', { view }, { className: 'button' })]),
+      tenant && [faint('Only those of'), linkTo('tenant', tenant), link('Show all', { view }, { className: 'button' })],
+      ['topics', 'queues'].includes(view) && createButton(view.slice(0, -1), user)),
     listPanel(view),
   ];
 }

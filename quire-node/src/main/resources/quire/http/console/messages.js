@@ -4,11 +4,15 @@ import { badge, box, code, count, counted, element, empty, faint, labelled, mome
 import { panel, reloadPanels } from './panel.js';
 import { addressOf, here, link } from './place.js';
 import { positionControls } from './position.js';
+import { sendButton } from './setup.js';
 import { numeric, table } from './table.js';
 
 const PREVIEW_CHARS = 200;
 const DEEPEST_INDENT = 20;
 const PAGE_SIZE = 50;
+
+/** A node takes 4 KiB of a request's first line. */
+const LONGEST_PLACE = 2000;
 const PLACES = { end: 'Newest', start: 'Oldest', time: 'From a time', offset: 'From an offset' };
 
 /** Characters that would be invisible, or would reorder the text, are spelt out. */
@@ -36,7 +40,7 @@ function indented(text) {
 const preview = excerpt => excerpt ? [excerpt.binary && badge('hex'), code(visible(excerpt.text.slice(0, PREVIEW_CHARS)))] : faint('null');
 
 function details(name, { partition, offset, key, value, headers, headerCount }) {
-  const whole = excerpt => excerpt ? code(visible(excerpt.text) + (excerpt.cut ? '…' : '')) : faint('null');
+  const whole = excerpt => excerpt ? [excerpt.binary && badge('hex'), code(visible(excerpt.text) + (excerpt.cut ? '…' : ''))] : faint('null');
   const pairs = [...key ? [{ key: 'Key', value: key }] : [], ...headers];
   return element('details', {},
     element('summary', {}, preview(value)),
@@ -48,7 +52,15 @@ function details(name, { partition, offset, key, value, headers, headerCount }) 
       headerCount > headers.length && faint(`${count(headerCount - headers.length)} more headers aren't shown.`)));
 }
 
-function results(name, { messages, examined, finished, leftOlder, partitions }) {
+/** The next page's address has the last offset that has been shown of each partition. */
+function wayOn(messages, text) {
+  const earlier = here().past?.split('_').map(pair => pair.split('.')) ?? [];
+  const shown = new Map([...earlier, ...messages.map(({ partition, offset }) => [String(partition), offset])]);
+  const past = [...shown].map(pair => pair.join('.')).join('_');
+  return past.length > LONGEST_PLACE ? faint('Choose a partition to go on.') : link(text, { ...here(), past }, { className: 'button' });
+}
+
+function results(name, { messages, examined, finished, leftOlder }) {
   const { q, from = 'end' } = here();
   const columns = [
     { title: 'Time', cell: message => moment(message.timestamp) },
@@ -59,22 +71,22 @@ function results(name, { messages, examined, finished, leftOlder, partitions }) 
     numeric('Size', 'value', value => size(value?.bytes ?? 0)),
   ];
   const none = leftOlder || !finished ? `None of the ${count(examined)} that were read` : 'None';
-  const goesOn = partitions === 1 && from !== 'end' && messages.length === PAGE_SIZE;
   return [
     !finished && notice('Time ran out before the search had finished. Choose a partition, or a later place.'),
     messages.length ? box('messages', table(columns, messages)) : empty('No messages', q ? `${none} contains “${q}”.` : finished && 'There are none at this place.'),
     box('line pager', examined > 0 && faint(`${count(messages.length)} shown of ${counted(examined, 'message')} read`),
-      goesOn && link('Next', { ...here(), from: messages.reduce((last, message) => Math.max(last, message.offset), 0) + 1 }, { className: 'button' })),
+      messages.length === PAGE_SIZE && wayOn(messages, from === 'end' ? 'Older' : 'Next')),
   ];
 }
 
-export function showMessages(name) {
-  const { q = '', partition = '', from = 'end' } = here();
+export function showMessages(name, user) {
+  const { q = '', partition = '', from = 'end', past } = here();
   const position = positionControls('Show', PLACES, from);
   const inPartition = element('input', { name: 'partition', type: 'number', min: 0, placeholder: 'All', value: partition });
   const text = element('input', { name: 'q', type: 'search', maxLength: 200, placeholder: 'Text in the key or value', value: q });
   const form = element('form', { className: 'line' },
-    position.fields, labelled('Partition', inPartition), labelled('Containing', text), element('button', { className: 'primary' }, 'Fetch'));
+    position.fields, labelled('Partition', inPartition), labelled('Containing', text), element('button', { className: 'primary' }, 'Fetch'),
+    sendButton(name, user));
   form.addEventListener('submit', event => {
     event.preventDefault();
     const address = addressOf({ view: 'topic', name, from: position.value(), partition: inPartition.value, q: text.value });
@@ -83,5 +95,5 @@ export function showMessages(name) {
     }
     location.assign(address);
   });
-  return [form, panel(() => api('topic/messages', { name, from, partition, q }), found => results(name, found), { live: false })];
+  return [form, panel(() => api('topic/messages', { name, from, past, partition, q }), found => results(name, found), { live: false })];
 }

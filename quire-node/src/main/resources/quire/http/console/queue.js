@@ -4,7 +4,8 @@ import { askToChange } from './dialog.js';
 import { waitingColumn } from './lists.js';
 import { badge, box, button, count, counted, duration, element, empty, faint, figures, labelled, notice } from './page.js';
 import { panel } from './panel.js';
-import { here, linkTo } from './place.js';
+import { here, link, linkTo } from './place.js';
+import { sendButton } from './setup.js';
 import { numeric, pagedTable } from './table.js';
 
 const age = seconds => seconds < 0 ? '–' : duration(seconds);
@@ -41,16 +42,18 @@ function askToRedrive({ name, deadLetterTopic }) {
   });
 }
 
-function describe(queue, mayChange) {
+function describe(queue, user) {
   const { total, list, deadLetterTopic, hasHiddenTopics } = queue;
+  const topics = new Set(list.rows.map(row => row.topic));
   if (hasHiddenTopics && !list.total) {
     return empty('Its figures are hidden', 'This login may not describe the topics that it reads.');
   }
-  const redrive = mayChange && Object.assign(button('Redrive…', () => askToRedrive(queue)), { id: 'redrive' });
+  const redrive = !user.isReadOnly && Object.assign(button('Redrive…', () => askToRedrive(queue)), { id: 'redrive' });
   return [
     hasHiddenTopics && notice('Some of its topics are hidden from this login, and the figures leave them out.'),
     figures({ Waiting: waitingColumn.cell(total), 'In flight': count(total.inFlight), [queue.sqs ? 'Deleted' : 'Accepted']: count(total.accepted),
       'Dead so far': count(total.dead), ...toRedrive(queue), Oldest: age(total.oldestSeconds), ...!queue.sqs && { Workers: count(queue.workers) } }),
+    topics.size === 1 && box('line', sendButton(list.rows[0].topic, user), link('Its messages', { view: 'topic', name: list.rows[0].topic }, { className: 'button' })),
     queue.sqs && faint("This is an SQS queue. Its attributes are set through SQS's API."),
     deadLetterTopic === '' && faint('It has no dead-letter topic, so rejected messages are dropped. Those that fail keep coming, or are parked once they reach its limit on deliveries.'),
     deadLetterTopic === '' && total.parked > 0 && box('line', redrive, faint(`Parked: ${counted(total.parked, 'message')}.`)),
@@ -61,4 +64,4 @@ function describe(queue, mayChange) {
   ];
 }
 
-export const showQueue = ({ name }, user) => panel(() => api('queue', { name, page: here().page }), queue => describe(queue, !user.isReadOnly));
+export const showQueue = ({ name }, user) => panel(() => api('queue', { name, page: here().page }), queue => describe(queue, user));

@@ -18,7 +18,12 @@ function heading({ title, key, isNumeric }, sort) {
 
 /** Its headings are links if the present `sort` is given. */
 export function table(columns, rows, sort) {
-  const cell = (row, { key, cell, isNumeric }) => element('td', { className: isNumeric ? 'number' : '' }, cell ? cell(row) : row[key]);
+  function cell(row, { title, key, cell, isNumeric }) {
+    const made = element('td', { className: isNumeric ? 'number' : '' }, cell ? cell(row) : row[key]);
+    // A phone shows a row as a list.
+    made.dataset.title = title;
+    return made;
+  }
   return box('table', element('table', {},
     element('thead', {}, element('tr', {}, columns.map(column => heading(column, sort)))),
     element('tbody', {}, rows.map(row => element('tr', {}, columns.map(column => cell(row, column)))))));

@@ -1,8 +1,10 @@
 // One tenant's usage, refusals, quotas and logins. It is a tenant's first page.
 import { api } from './api.js';
-import { badge, box, brief, button, byteRate, card, code, count, duration, element, empty, faint, moment, notice, size } from './page.js';
+import { badge, box, brief, button, card, code, duration, element, empty, faint, moment, notice, size } from './page.js';
 import { panel, reloadPanels } from './panel.js';
 import { here, link } from './place.js';
+import { quotaPanel } from './quotas.js';
+import { createButton } from './setup.js';
 import { numeric, table } from './table.js';
 
 const HOUR_MILLIS = 3_600_000;
@@ -19,11 +21,6 @@ const MEASURES = [
   { title: 'Requests', key: 'requests', format: brief, combine: sum },
   { title: 'Stored', key: 'storedBytes', format: size, combine: values => values.at(-1) ?? 0 },
 ];
-
-const QUOTA_FORMATS = {
-  'bytes-in': byteRate, 'bytes-out': byteRate, requests: limit => `${count(limit)}/s`,
-  'stored-bytes': size, 'group-bytes': size, 'retention-ms': millis => duration(millis / 1000),
-};
 
 const chosenDays = () => Object.keys(PERIODS).find(days => days === here().days) ?? '1';
 
@@ -63,19 +60,16 @@ function refusals(all) {
   return all.length ? table(columns, all.map(row => ({ ...row, ...row.cause }))) : empty('None', 'No node remembers refusing or slowing a request.');
 }
 
-function account({ quotas, logins, restrictedLogins, fullNameLogins, partitions }) {
-  const limitOf = ([key, limit]) => [key === 'partitions' && faint(`${count(partitions)} of `), (QUOTA_FORMATS[key] ?? count)(limit)];
-  const loginColumns = [
+function loginTable({ logins, restrictedLogins, fullNameLogins }) {
+  const columns = [
     { title: 'Login', cell: code },
     { title: 'Rights', cell: login => restrictedLogins.includes(login) ? badge('by ACLs') : badge('owner', 'good') },
     { title: 'Names', cell: login => fullNameLogins.includes(login) ? 'full' : 'short' },
   ];
-  return box('halves',
-    card('Quotas', '', Object.keys(quotas).length
-      ? table([{ title: 'Quota', key: 0 }, { title: 'Limit', cell: limitOf, isNumeric: true }], Object.entries(quotas))
-      : empty('None', 'Nothing is limited.')),
-    card('Logins', '', logins.length ? table(loginColumns, logins) : empty('None', 'Nobody can log in as this tenant.')));
+  return logins.length ? table(columns, logins) : empty('None', 'Nobody can log in as this tenant.');
 }
+
+const account = report => box('halves', card('Quotas', 'and their use now', quotaPanel(report)), card('Logins', '', loginTable(report)));
 
 /** A restricted login's first page shouldn't look broken. */
 const ifAllowed = (what, fetchData, render) => panel(
@@ -87,6 +81,7 @@ export function showTenant({ name }, user) {
   const tenant = user.tenant ?? name;
   return [
     !user.tenant && box('line', ['topics', 'groups', 'queues'].map(view => link(`Its ${view}`, { view, tenant }, { className: 'button' }))),
+    user.tenant && box('line', createButton('topic', user), createButton('queue', user), link('Connect an application', { view: 'connect' }, { className: 'button' })),
     ifAllowed('Usage is', () => fetchUsage(tenant), usage),
     card('Refused and slowed requests', 'the latest on each node', panel(() => api('account/refusals', { tenant }), refusals)),
     ifAllowed('Quotas and logins are', () => api('account', { tenant }), account),

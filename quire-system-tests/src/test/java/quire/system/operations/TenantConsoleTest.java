@@ -3,6 +3,7 @@ package quire.system.operations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quire.system.operations.ConsoleUser.basic;
 
 import java.io.IOException;
 import java.net.URI;
@@ -505,13 +506,8 @@ class TenantConsoleTest {
         browser.awaitText("main", "No messages");
     }
 
-    /** The query makes it another page, which is loaded anew. */
     private static void logIn(ClientLogin login, String place) {
-        browser.evaluate("localStorage.clear(), document.body.replaceChildren()");
-        browser.open(address() + "?" + System.nanoTime() + "#/" + place);
-        browser.type("#login-name", login.name());
-        browser.type("#login-password", login.password());
-        browser.press("Enter", "\r");
+        ConsoleUser.logIn(browser, address(), login, place);
     }
 
     private static void go(String place) {
@@ -534,31 +530,12 @@ class TenantConsoleTest {
         return call("POST", path, basic(SECURITY.operator), body);
     }
 
-    private static String basic(ClientLogin login) {
-        return "Basic " + Base64.getEncoder().encodeToString((login.name() + ":" + login.password()).getBytes(UTF_8));
-    }
-
     private static HttpResponse<String> call(String method, String path, String authorization) throws Exception {
         return call(method, path, authorization, "");
     }
 
-    /** A tenant may make only so many requests a second. */
-    private static HttpResponse<String> call(String method, String path, String authorization, String body)
-            throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(address() + path))
-                .method(method, HttpRequest.BodyPublishers.ofString(body))
-                .headers("Authorization", authorization, "Content-Type", "application/json")
-                .build();
-        try (HttpClient http =
-                HttpClient.newBuilder().sslContext(SECURITY.trust).build()) {
-            List<HttpResponse<String>> answers = new ArrayList<>();
-            Await.until(
-                    "the node takes the request",
-                    PATIENCE,
-                    () -> answers.add(http.send(request, HttpResponse.BodyHandlers.ofString()))
-                            && answers.getLast().statusCode() != 429);
-            return answers.getLast();
-        }
+    private static HttpResponse<String> call(String method, String path, String authorization, String body) {
+        return ConsoleUser.call(SECURITY.trust, method, address() + path, authorization, body);
     }
 
     private static KafkaProducer<String, String> producer(ClientLogin login) {

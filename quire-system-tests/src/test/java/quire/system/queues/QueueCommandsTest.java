@@ -2,6 +2,10 @@ package quire.system.queues;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +74,55 @@ class QueueCommandsTest extends TenantWithQueues {
         quire("redrive refused");
 
         assertThat(quire("describe refused")).contains("Dead letters: 3 so far, and none to redrive.");
+    }
+
+    @Test
+    void aCreatedQueueKeepsEarlierJobsAndRunsACommandUntilEachSucceedsOrDies(@TempDir Path dir) throws Exception {
+        admin.createTopics(List.of(new NewTopic("scripted", 1, (short) 3))).all().get();
+        for (String job : List.of("good", "$(touch evaluated)", "flaky")) {
+            producer.send(new ProducerRecord<>("scripted", job)).get();
+        }
+        assertThat(quire("create scripted --lock 10m")).contains("dead letters go to scripted-dead");
+        assertThat(listed("scripted", "WAITING")).isEqualTo("3");
+        quire("alter scripted --max-deliveries 2 --set share.redelivery.backoff.ms=0s");
+
+        consume("scripted", 5, "cd " + dir + "; job=$(cat); echo \"$job $QUIRE_DELIVERIES\" >>ran; [ \"$job\" = good -o \"$job$QUIRE_DELIVERIES\" = flaky2 ]");
+
+        assertThat(Files.readAllLines(dir.resolve("ran")))
+                .containsExactlyInAnyOrder("good 1", "flaky 1", "flaky 2", "$(touch evaluated) 1", "$(touch evaluated) 2");
+        Await.until("one is dead", PATIENCE, () -> listed("scripted", "DEAD").equals("1"));
+        assertThat(refusalOf("create scripted")).contains("already exists");
+        assertThat(quire("describe scripted")).contains("2 messages accepted");
+    }
+
+    @Test
+    void aCommandThatOutlastsItsLockKeepsItsJob() throws Exception {
+        quire("create slow --lock 15s --max-deliveries 1");
+        producer.send(new ProducerRecord<>("slow", "job")).get();
+
+        consume("slow", 1, "sleep 17");
+
+        assertThat(quire("describe slow")).contains("1 messages accepted", "Dead letters: 0 so far");
+    }
+
+    @Test
+    void aQueueWithAWrongSettingLeavesNothingBehind() throws Exception {
+        assertThat(refusalOf("create wrong --lock 2d")).contains("share.record.lock.duration.ms");
+        assertThat(refusalOf("create wrong --dead-letter-topic wrong")).contains("would come to it again");
+        assertThat(refusalOf("alter wrong --lock 1m")).contains("there is no share group wrong");
+
+        assertThat(admin.listTopics().names().get()).noneMatch(name -> name.startsWith("wrong"));
+    }
+
+    private void consume(String queue, int deliveries, String command) throws IOException {
+        cluster.quire("queue", "consume", queue, "-n", "" + deliveries, "--exec", command, "--client-config", clientConfig().toString())
+                .checked();
+    }
+
+    private String refusalOf(String arguments) throws IOException {
+        var result = cluster.quire(("queue " + arguments + " --client-config " + clientConfig()).split(" "));
+        assertThat(result.exitCode()).isNotZero();
+        return result.err();
     }
 
     private StockWorkers workers(String name, AcknowledgeType verdict) {

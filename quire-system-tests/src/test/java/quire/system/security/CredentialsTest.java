@@ -1,11 +1,13 @@
 package quire.system.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quire.system.security.LoneNode.LONG;
 import static quire.system.security.LoneNode.PATIENCE;
 import static quire.system.security.LoneNode.VERIFIER;
 
+import java.net.Socket;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -211,6 +213,28 @@ class CredentialsTest {
         node.get("/metrics", "operator.ada");
         assertThat(node.log())
                 .containsOnlyOnce("who=\"operator.ada\" from=\"127.0.0.1\" action=\"log in\" outcome=\"done\"");
+    }
+
+    @Test
+    void theHttpPortShowsThePublicCertificateOnlyToThoseWhoUseItsOwnName() throws Exception {
+        new TestAuthority("public").issueWithName(dir, HOST, "console.example.com", LONG);
+        Files.move(dir.resolve("node.pem"), node.security.resolve("public.pem"));
+        Files.move(dir.resolve("node.key"), node.security.resolve("public.key"));
+        node.start();
+        awaitStatus("operator.ada", 200);
+
+        SSLSocketFactory browser = Pem.trusting(Files.readString(node.security.resolve("public.pem"))).getSocketFactory();
+        assertThat(pageAt("console.example.com", browser)).startsWith("HTTP/1.1 200");
+        assertThat(pageAt("other.example.com", node.trusting)).startsWith("HTTP/1.1 403");
+    }
+
+    /** The name is only said, and never looked up. */
+    private String pageAt(String name, SSLSocketFactory sockets) throws IOException {
+        try (Socket socket = sockets.createSocket(new Socket(HOST, node.port + 3), name, node.port + 3, true)) {
+            socket.setSoTimeout((int) PATIENCE.toMillis());
+            socket.getOutputStream().write(("GET / HTTP/1.1\r\nHost: " + name + "\r\n\r\n").getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
     }
 
     @Test
