@@ -32,7 +32,8 @@ public final class Answers {
     public static ApiException noSuchTopic(String topic) {
         return new ApiException(
                 ApiException.NOT_FOUND,
-                "there is no topic " + topic, "; see `quire topic list`, or `quire topic create " + topic + "`");
+                "there is no topic " + topic,
+                "; see `quire topic list`, or `quire topic create " + topic + "`");
     }
 
     /** Without the wrappers that say nothing. */

@@ -1,9 +1,5 @@
 package quire.admin;
 
-import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponseTopic;
-import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestTopic;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Gatherers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -12,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -19,7 +16,9 @@ import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestTopic;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponseGroup;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponseTopic;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
@@ -39,6 +38,7 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.ShareGroupDescribeRequest;
 import org.apache.kafka.common.requests.ShareGroupDescribeResponse;
+import org.jspecify.annotations.Nullable;
 import quire.feature.queues.QueueStatus;
 import quire.kafka.QueueDetails;
 
@@ -136,24 +136,31 @@ final class GroupCalls implements AutoCloseable {
 
     /** Those that the login may describe. */
     List<String> sqsQueueNames() throws InterruptedException {
-        return askAboutSqs(null).stream().map(topic -> topic.topicName()).sorted().toList();
+        return askAboutSqs(null).stream()
+                .map(topic -> topic.topicName())
+                .sorted()
+                .toList();
     }
 
     /** It leaves out the names that aren't among those. */
     Map<String, QueueStatus> sqsQueues(List<String> names) throws InterruptedException {
         Map<String, QueueStatus> queues = new LinkedHashMap<>();
-        for (List<String> some : names.stream().gather(Gatherers.windowFixed(QueueDetails.SQS_QUEUES_AT_ONCE)).toList()) {
+        for (List<String> some : names.stream()
+                .gather(Gatherers.windowFixed(QueueDetails.SQS_QUEUES_AT_ONCE))
+                .toList()) {
             askAboutSqs(some.stream()
                             .map(name -> new DescribeShareGroupOffsetsRequestTopic().setTopicName(name))
                             .toList())
-                    .forEach(topic -> queues.put(topic.topicName(), QueueDetails.in(topic.partitions().getFirst()).orElseThrow()));
+                    .forEach(topic -> queues.put(
+                            topic.topicName(),
+                            QueueDetails.in(topic.partitions().getFirst()).orElseThrow()));
         }
         return queues;
     }
 
     /** While a node doesn't understand the question, its cluster can have no such queues. */
-    private List<DescribeShareGroupOffsetsResponseTopic> askAboutSqs(@Nullable List<DescribeShareGroupOffsetsRequestTopic> topics)
-            throws InterruptedException {
+    private List<DescribeShareGroupOffsetsResponseTopic> askAboutSqs(
+            @Nullable List<DescribeShareGroupOffsetsRequestTopic> topics) throws InterruptedException {
         var question = new DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestGroup()
                 .setGroupId("sqs")
                 .setTopics(topics);
@@ -163,7 +170,10 @@ final class GroupCalls implements AutoCloseable {
         return calls.patiently(
                 "the leader of an SQS queue",
                 () -> {
-                    var answer = ((DescribeShareGroupOffsetsResponse) calls.ask(anyNode(), request)).data().groups().getFirst();
+                    var answer = ((DescribeShareGroupOffsetsResponse) calls.ask(anyNode(), request))
+                            .data()
+                            .groups()
+                            .getFirst();
                     if (!QueueDetails.isAboutSqs(answer)) {
                         return List.of();
                     }

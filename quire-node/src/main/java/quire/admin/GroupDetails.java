@@ -136,6 +136,7 @@ public record GroupDetails(
     public static ApiException stillActive(String group) {
         return new ApiException(
                 ApiException.CONFLICT,
-                "group " + group + " has members; stop them first", " (`quire group describe " + group + "` lists them)");
+                "group " + group + " has members; stop them first",
+                " (`quire group describe " + group + "` lists them)");
     }
 }

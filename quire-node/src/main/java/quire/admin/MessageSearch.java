@@ -59,7 +59,8 @@ public final class MessageSearch {
      * @param onlyPartitions none for all
      * @param shown by partition, the last offset that earlier pages have shown. The search goes on beyond it, in its own direction.
      */
-    public Result run(Admin admin, ClientFactory clients, String topic, List<Integer> onlyPartitions, Map<Integer, Long> shown)
+    public Result run(
+            Admin admin, ClientFactory clients, String topic, List<Integer> onlyPartitions, Map<Integer, Long> shown)
             throws InterruptedException {
         try (var reader = new TopicReader(admin, clients, topic, limits)) {
             List<TopicPartition> partitions = reader.partitions().stream()

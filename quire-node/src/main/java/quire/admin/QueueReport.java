@@ -1,12 +1,12 @@
 package quire.admin;
 
-import org.apache.kafka.common.errors.GroupAuthorizationException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.QueueStatus;
 import quire.feature.queues.state.Totals;
@@ -69,14 +69,14 @@ public record QueueReport(
     public record OfPartition(String topic, int partition, long startOffset, Counts counts, String problem) {}
 
     public static QueueReport fetch(Admin admin, ClientFactory clients, String group) throws InterruptedException {
-        return fetch(admin, clients, List.of(group)).stream()
-                .findFirst()
-                .orElseThrow(() -> noSuchGroup(group));
+        return fetch(admin, clients, List.of(group)).stream().findFirst().orElseThrow(() -> noSuchGroup(group));
     }
 
     private static ApiException noSuchGroup(String group) {
         return new ApiException(
-                ApiException.NOT_FOUND, "there is no share group " + group, "; `quire queue list` shows those that exist");
+                ApiException.NOT_FOUND,
+                "there is no share group " + group,
+                "; `quire queue list` shows those that exist");
     }
 
     /** The share group of that name, or else the SQS queue. */
@@ -98,9 +98,12 @@ public record QueueReport(
         throw refusal;
     }
 
-    public static List<QueueReport> fetchSqs(Admin admin, ClientFactory clients, String prefix) throws InterruptedException {
+    public static List<QueueReport> fetchSqs(Admin admin, ClientFactory clients, String prefix)
+            throws InterruptedException {
         try (var calls = new GroupCalls(admin, clients)) {
-            List<String> names = calls.sqsQueueNames().stream().filter(name -> name.startsWith(prefix)).toList();
+            List<String> names = calls.sqsQueueNames().stream()
+                    .filter(name -> name.startsWith(prefix))
+                    .toList();
             return calls.sqsQueues(names).entrySet().stream()
                     .map(queue -> ofSqs(queue.getKey(), queue.getValue()))
                     .toList();

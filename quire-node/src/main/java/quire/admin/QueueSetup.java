@@ -1,16 +1,16 @@
 package quire.admin;
 
-import org.apache.kafka.clients.admin.OffsetSpec;
-import java.util.stream.IntStream;
-import java.util.Objects;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -36,15 +36,19 @@ public record QueueSetup(Admin admin, ClientFactory clients, String group) {
      * @param partitions null for the topic's own, or the nodes' default
      * @param chosen settings that replace the safe ones. An empty dead-letter topic stands for none.
      */
-    public Created create(String topic, @Nullable Integer partitions, Map<String, String> chosen) throws InterruptedException {
+    public Created create(String topic, @Nullable Integer partitions, Map<String, String> chosen)
+            throws InterruptedException {
         if (chosen.containsKey(START)) {
             throw new InputException("a new queue begins at its topic's oldest message, so it takes no " + START);
         }
         requireFreeName();
         var settings = new LinkedHashMap<>(Map.of(
-                START, "earliest",
-                QueueSettings.ISOLATION, "read_committed",
-                QueueSettings.DEAD_LETTER_TOPIC, group + DEAD_LETTER_SUFFIX));
+                START,
+                "earliest",
+                QueueSettings.ISOLATION,
+                "read_committed",
+                QueueSettings.DEAD_LETTER_TOPIC,
+                group + DEAD_LETTER_SUFFIX));
         settings.putAll(chosen);
         String deadLetterTopic = settings.getOrDefault(QueueSettings.DEAD_LETTER_TOPIC, "");
         requireApart(deadLetterTopic, List.of(topic));
@@ -53,11 +57,15 @@ public record QueueSetup(Admin admin, ClientFactory clients, String group) {
         int count = ensureTopic(topic, partitions);
         if (partitions != null && partitions != count) {
             throw new ApiException(
-                    ApiException.CONFLICT, "topic %s exists with %d partitions, and not %d".formatted(topic, count, partitions));
+                    ApiException.CONFLICT,
+                    "topic %s exists with %d partitions, and not %d".formatted(topic, count, partitions));
         }
         apply(settings, List.of());
-        List<TopicPartition> all = IntStream.range(0, count).mapToObj(index -> new TopicPartition(topic, index)).toList();
-        Answers.await(admin.alterShareGroupOffsets(group, Offsets.at(OffsetSpec.earliest(), admin, all)).all());
+        List<TopicPartition> all = IntStream.range(0, count)
+                .mapToObj(index -> new TopicPartition(topic, index))
+                .toList();
+        Answers.await(admin.alterShareGroupOffsets(group, Offsets.at(OffsetSpec.earliest(), admin, all))
+                .all());
         return new Created(group, topic, count, deadLetterTopic);
     }
 
@@ -65,7 +73,8 @@ public record QueueSetup(Admin admin, ClientFactory clients, String group) {
     public void alter(Map<String, String> set, Collection<String> unset) throws InterruptedException {
         QueueReport queue = QueueReport.fetchAny(admin, clients, group);
         if (queue.sqs()) {
-            throw new ApiException(ApiException.CONFLICT, group + " is an SQS queue, so change it with SetQueueAttributes");
+            throw new ApiException(
+                    ApiException.CONFLICT, group + " is an SQS queue, so change it with SetQueueAttributes");
         }
         requireApart(
                 set.getOrDefault(QueueSettings.DEAD_LETTER_TOPIC, ""),
@@ -78,7 +87,8 @@ public record QueueSetup(Admin admin, ClientFactory clients, String group) {
     private void requireFreeName() throws InterruptedException {
         try (var calls = new GroupCalls(admin, clients)) {
             Optional<Integer> workers = calls.workerCount(group);
-            if (workers.isPresent() && (workers.get() > 0 || !calls.queues(group).isEmpty())) {
+            if (workers.isPresent()
+                    && (workers.get() > 0 || !calls.queues(group).isEmpty())) {
                 throw new ApiException(ApiException.CONFLICT, "queue " + group + " already exists");
             }
             if (workers.isEmpty() && calls.members(group).isPresent()) {
@@ -92,7 +102,8 @@ public record QueueSetup(Admin admin, ClientFactory clients, String group) {
 
     private static void requireApart(String deadLetterTopic, List<String> topics) {
         if (!deadLetterTopic.isEmpty() && topics.contains(deadLetterTopic)) {
-            throw new InputException("the queue reads " + deadLetterTopic + ", so its dead letters would come to it again");
+            throw new InputException(
+                    "the queue reads " + deadLetterTopic + ", so its dead letters would come to it again");
         }
     }
 
@@ -110,7 +121,8 @@ public record QueueSetup(Admin admin, ClientFactory clients, String group) {
         configure(set, unset, false);
     }
 
-    private void configure(Map<String, String> set, Collection<String> unset, boolean validateOnly) throws InterruptedException {
+    private void configure(Map<String, String> set, Collection<String> unset, boolean validateOnly)
+            throws InterruptedException {
         Answers.await(admin.incrementalAlterConfigs(
                         Map.of(new ConfigResource(ConfigResource.Type.GROUP, group), SettingChanges.of(set, unset)),
                         new AlterConfigsOptions().validateOnly(validateOnly))
@@ -123,7 +135,9 @@ public record QueueSetup(Admin admin, ClientFactory clients, String group) {
             return partitionsOf(topic);
         } catch (UnknownTopicOrPartitionException _) {
             try {
-                Answers.await(admin.createTopics(List.of(new NewTopic(topic, Optional.ofNullable(partitions), Optional.empty()))).all());
+                Answers.await(admin.createTopics(
+                                List.of(new NewTopic(topic, Optional.ofNullable(partitions), Optional.empty())))
+                        .all());
             } catch (TopicExistsException _) {
                 // Somebody else has just made it.
             }
@@ -132,7 +146,9 @@ public record QueueSetup(Admin admin, ClientFactory clients, String group) {
     }
 
     private int partitionsOf(String topic) throws InterruptedException {
-        return Objects.requireNonNull(Answers.await(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic))
+        return Objects.requireNonNull(
+                        Answers.await(admin.describeTopics(List.of(topic)).allTopicNames())
+                                .get(topic))
                 .partitions()
                 .size();
     }

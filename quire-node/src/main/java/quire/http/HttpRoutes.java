@@ -2,9 +2,6 @@ package quire.http;
 
 import static quire.model.WatchedFuture.completedFuture;
 
-import quire.http.console.QuotaSurvey;
-import quire.http.console.CallerClients;
-import quire.http.console.SetupRoutes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -25,8 +22,11 @@ import quire.http.bills.UsageRoutes;
 import quire.http.client.BillQuery;
 import quire.http.client.ControllerList;
 import quire.http.console.AccountRoutes;
+import quire.http.console.CallerClients;
 import quire.http.console.ClientRoutes;
 import quire.http.console.ListRoutes;
+import quire.http.console.QuotaSurvey;
+import quire.http.console.SetupRoutes;
 import quire.http.health.ClusterSurvey;
 import quire.http.health.Diagnosis;
 import quire.http.health.HealthChecks;
@@ -182,7 +182,8 @@ final class HttpRoutes {
                                         .encode())));
         table.add(
                 "GET /api/node/use?tenant",
-                request -> within(shares, () -> Response.json(new QuotaSurvey(node, request.text("tenant")).ofThisNode())));
+                request -> within(
+                        shares, () -> Response.json(new QuotaSurvey(node, request.text("tenant")).ofThisNode())));
         table.add(
                 "GET /api/node/refusals?tenant&id",
                 request -> within(
@@ -284,14 +285,13 @@ final class HttpRoutes {
     }
 
     private RouteTable.Handler forConsole(Function<Request, Response> work) {
-        return request -> within(
-                request.pass().caller().isUnrestricted() ? slowRequests : tenantsRequests, () -> {
-                    try {
-                        return work.apply(request);
-                    } catch (ApiException e) {
-                        throw e.withoutCommands();
-                    }
-                });
+        return request -> within(request.pass().caller().isUnrestricted() ? slowRequests : tenantsRequests, () -> {
+            try {
+                return work.apply(request);
+            } catch (ApiException e) {
+                throw e.withoutCommands();
+            }
+        });
     }
 
     private CompletableFuture<Response> surveying(Supplier<Response> work) {

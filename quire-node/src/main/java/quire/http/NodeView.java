@@ -1,6 +1,5 @@
 package quire.http;
 
-import quire.feature.quotas.Held;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import quire.broker.BrokerStatus;
 import quire.broker.Holdings;
 import quire.broker.RecalledCatalog;
 import quire.controller.recovery.Fork;
+import quire.feature.quotas.Held;
 import quire.groups.coordinator.GroupSummary;
 import quire.groups.limits.GroupStats;
 import quire.kafka.Caller;

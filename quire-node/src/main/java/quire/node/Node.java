@@ -1,6 +1,5 @@
 package quire.node;
 
-import quire.feature.quotas.Held;
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
@@ -30,6 +29,7 @@ import quire.broker.engine.Engine;
 import quire.controller.commit.Quorum;
 import quire.controller.recovery.Fork;
 import quire.feature.queues.SqsDesk;
+import quire.feature.quotas.Held;
 import quire.feature.quotas.HoldingsExchange;
 import quire.feature.quotas.RateExchange;
 import quire.groups.Groups;

@@ -1,9 +1,9 @@
 package quire.cli.queue;
 
-import java.util.List;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -23,7 +23,8 @@ final class Job {
                         "QUIRE_TOPIC", message.topic(),
                         "QUIRE_PARTITION", Integer.toString(message.partition()),
                         "QUIRE_OFFSET", Long.toString(message.offset()),
-                        "QUIRE_DELIVERIES", message.deliveryCount().orElse((short) 1).toString()));
+                        "QUIRE_DELIVERIES",
+                                message.deliveryCount().orElse((short) 1).toString()));
         process = builder.start();
         Runtime.getRuntime().addShutdownHook(stopper);
         Thread.ofPlatform().daemon().start(() -> feed(input));

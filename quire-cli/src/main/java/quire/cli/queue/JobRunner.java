@@ -14,7 +14,8 @@ final class JobRunner {
     private static final int RENEWALS_PER_LOCK = 3;
 
     /** As long as the longest lock, which may have to pass without a poll. */
-    static final Map<String, Object> SETTINGS = Map.of("max.poll.interval.ms", (int) Duration.ofHours(12).toMillis());
+    static final Map<String, Object> SETTINGS =
+            Map.of("max.poll.interval.ms", (int) Duration.ofHours(12).toMillis());
 
     private final ShareConsumer<byte[], byte[]> worker;
     private final String command;

@@ -1,33 +1,34 @@
 package quire.cli.queue;
 
-import quire.feature.queues.delivery.QueueSettings;
-import quire.cli.support.CommandFailure;
-import org.apache.kafka.common.errors.GroupAuthorizationException;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.clients.consumer.ShareConsumer;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.HashMap;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.AcknowledgeType;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.ShareConsumer;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quire.admin.Answers;
+import quire.cli.support.CommandFailure;
 import quire.cli.support.KafkaClients;
 import quire.cli.support.MessagePrinter;
+import quire.feature.queues.delivery.QueueSettings;
 
 @Command(
         name = "consume",
-        description = "Work as a member of a share group: print each message or run a command for it, and then acknowledge it.",
+        description =
+                "Work as a member of a share group: print each message or run a command for it, and then acknowledge it.",
         footer = """
 
         Examples:
@@ -65,7 +66,8 @@ final class QueueConsumeCommand implements Callable<Integer> {
     @Option(
             names = "--exec",
             paramLabel = "COMMAND",
-            description = "Run this in sh for each message, which is its standard input. Exit code 0 accepts the message, and any other releases it.")
+            description =
+                    "Run this in sh for each message, which is its standard input. Exit code 0 accepts the message, and any other releases it.")
     @Nullable
     String command;
 
@@ -78,7 +80,8 @@ final class QueueConsumeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException, IOException {
         if (command != null && (verdict != null || command.isBlank())) {
-            throw new CommandFailure(CommandFailure.MISUSED, "--exec needs a command, whose exit code takes the place of --ack");
+            throw new CommandFailure(
+                    CommandFailure.MISUSED, "--exec needs a command, whose exit code takes the place of --ack");
         }
         String source = Objects.requireNonNullElse(topic, group);
         boolean mayRenew;
@@ -110,10 +113,12 @@ final class QueueConsumeCommand implements Callable<Integer> {
 
     private boolean allowsRenewal(Admin admin) throws InterruptedException {
         try {
-            return Answers.await(admin.describeConfigs(List.of(new ConfigResource(ConfigResource.Type.GROUP, group))).all())
+            return Answers.await(admin.describeConfigs(List.of(new ConfigResource(ConfigResource.Type.GROUP, group)))
+                            .all())
                     .values()
                     .stream()
-                    .allMatch(config -> Boolean.parseBoolean(config.get(QueueSettings.RENEWAL).value()));
+                    .allMatch(config -> Boolean.parseBoolean(
+                            config.get(QueueSettings.RENEWAL).value()));
         } catch (GroupAuthorizationException _) {
             // A worker needn't have that right, and few groups forbid renewals.
             return true;
@@ -122,7 +127,8 @@ final class QueueConsumeCommand implements Callable<Integer> {
 
     private void print(ShareConsumer<byte[], byte[]> worker) {
         var printer = new MessagePrinter(json);
-        var said = AcknowledgeType.valueOf(Objects.requireNonNullElse(verdict, Verdict.ACCEPT).name());
+        var said = AcknowledgeType.valueOf(
+                Objects.requireNonNullElse(verdict, Verdict.ACCEPT).name());
         while (remaining > 0) {
             ConsumerRecords<byte[], byte[]> messages = worker.poll(POLL);
             messages.forEach(printer::print);
@@ -135,7 +141,8 @@ final class QueueConsumeCommand implements Callable<Integer> {
         }
     }
 
-    private void execute(ShareConsumer<byte[], byte[]> worker, JobRunner jobs) throws IOException, InterruptedException {
+    private void execute(ShareConsumer<byte[], byte[]> worker, JobRunner jobs)
+            throws IOException, InterruptedException {
         while (remaining > 0) {
             remaining -= jobs.work(worker.poll(POLL));
             if (!commit(worker)) {
@@ -147,8 +154,8 @@ final class QueueConsumeCommand implements Callable<Integer> {
     /** False if some acknowledgement wasn't confirmed. */
     private static boolean commit(ShareConsumer<byte[], byte[]> worker) {
         var outcomes = worker.commitSync();
-        outcomes.forEach((partition, failure) -> failure.ifPresent(cause ->
-                System.err.println("quire: messages of " + partition + " may be delivered again: " + cause.getMessage())));
+        outcomes.forEach((partition, failure) -> failure.ifPresent(cause -> System.err.println(
+                "quire: messages of " + partition + " may be delivered again: " + cause.getMessage())));
         return outcomes.values().stream().allMatch(Optional::isEmpty);
     }
 }

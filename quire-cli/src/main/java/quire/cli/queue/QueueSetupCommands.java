@@ -21,18 +21,25 @@ final class QueueSetupCommands {
     private QueueSetupCommands() {}
 
     static final class SettingOptions {
-        @Option(names = "--lock", paramLabel = "TIME", description = "How long a worker has for a job, such as 5m. At first, 30s.")
+        @Option(
+                names = "--lock",
+                paramLabel = "TIME",
+                description = "How long a worker has for a job, such as 5m. At first, 30s.")
         @Nullable
         String lock;
 
-        @Option(names = "--max-deliveries", paramLabel = "N", description = "Before a job is given up. At first, 5 with a dead-letter topic.")
+        @Option(
+                names = "--max-deliveries",
+                paramLabel = "N",
+                description = "Before a job is given up. At first, 5 with a dead-letter topic.")
         @Nullable
         String maxDeliveries;
 
         @Option(
                 names = "--dead-letter-topic",
                 paramLabel = "TOPIC",
-                description = "Gets the jobs that are given up or rejected, and is made unless it exists. At first, GROUP-dead. '' for none.")
+                description =
+                        "Gets the jobs that are given up or rejected, and is made unless it exists. At first, GROUP-dead. '' for none.")
         @Nullable
         String deadLetterTopic;
 
@@ -69,11 +76,17 @@ final class QueueSetupCommands {
         @Parameters(paramLabel = "GROUP")
         String group;
 
-        @Option(names = "--topic", paramLabel = "TOPIC", description = "Holds the jobs, and is made unless it exists. Default: the group's name.")
+        @Option(
+                names = "--topic",
+                paramLabel = "TOPIC",
+                description = "Holds the jobs, and is made unless it exists. Default: the group's name.")
         @Nullable
         String topic;
 
-        @Option(names = {"-p", "--partitions"}, paramLabel = "N", description = "Default: the nodes' topics.default.partitions.")
+        @Option(
+                names = {"-p", "--partitions"},
+                paramLabel = "N",
+                description = "Default: the nodes' topics.default.partitions.")
         @Nullable
         Integer partitions;
 
@@ -99,7 +112,8 @@ final class QueueSetupCommands {
     @Command(
             name = "alter",
             description = "Change a queue's settings. Its workers may go on meanwhile.",
-            footer = "%nExample:%n  quire queue alter acme.jobs --max-deliveries 10 --set share.redelivery.backoff.ms=5s")
+            footer =
+                    "%nExample:%n  quire queue alter acme.jobs --max-deliveries 10 --set share.redelivery.backoff.ms=5s")
     static final class Alter extends AdminVerb {
         @Parameters(paramLabel = "GROUP")
         String group;
@@ -107,7 +121,10 @@ final class QueueSetupCommands {
         @Mixin
         SettingOptions settings;
 
-        @Option(names = "--unset", paramLabel = "KEY", description = "Return a setting to a plain share group's default.")
+        @Option(
+                names = "--unset",
+                paramLabel = "KEY",
+                description = "Return a setting to a plain share group's default.")
         List<String> unset = new ArrayList<>();
 
         @Override

@@ -28,8 +28,11 @@ final class QueueTables {
                 .map(each -> "\n%s-%d is held up: %s.".formatted(each.topic(), each.partition(), each.problem()))
                 .collect(Collectors.joining());
         String summary = report.sqs()
-                ? "SQS queue %s: %d messages deleted.".formatted(report.group(), report.total().accepted())
-                : "Group %s: %d workers, %d messages accepted.".formatted(report.group(), report.workers(), report.total().accepted());
+                ? "SQS queue %s: %d messages deleted."
+                        .formatted(report.group(), report.total().accepted())
+                : "Group %s: %d workers, %d messages accepted."
+                        .formatted(
+                                report.group(), report.workers(), report.total().accepted());
         return summary + notes(report) + "\n\n" + table + problems;
     }
 

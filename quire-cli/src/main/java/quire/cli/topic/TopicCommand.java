@@ -2,7 +2,6 @@ package quire.cli.topic;
 
 import static quire.admin.Answers.await;
 
-import quire.admin.SettingChanges;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,7 +10,6 @@ import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigsOptions;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaException;
@@ -21,12 +19,12 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quire.admin.SettingChanges;
 import quire.admin.TopicDetails;
 import quire.cli.support.AdminVerb;
 import quire.cli.support.ClusterApi;
 import quire.cli.support.CommandFailure;
 import quire.cli.support.KafkaClients;
-import quire.input.Unit;
 
 @Command(
         name = "topic",

@@ -3,7 +3,6 @@ package quire.cli.topic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import quire.admin.SettingChanges;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.apache.kafka.clients.admin.CreatePartitionsResult;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
+import quire.admin.SettingChanges;
 import quire.cli.support.CommandFailure;
 
 /** {@code topic alter} against a stand-in for a cluster that stops answering between the command's requests. */

@@ -170,7 +170,8 @@ public record ShareOffsetApis(Broker broker, Coordinator coordinator) {
 
     private CompletableFuture<DescribeShareGroupOffsetsResponseData> describe(
             RequestContext context, DescribeShareGroupOffsetsRequestData request) {
-        if (request.groups().size() == 1 && QueueDetails.isAboutSqs(request.groups().getFirst())) {
+        if (request.groups().size() == 1
+                && QueueDetails.isAboutSqs(request.groups().getFirst())) {
             return new SqsQueueDetails(broker, context)
                     .describe(request.groups().getFirst())
                     .thenApply(answer -> new DescribeShareGroupOffsetsResponseData().setGroups(List.of(answer)));

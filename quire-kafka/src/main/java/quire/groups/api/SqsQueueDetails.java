@@ -52,14 +52,16 @@ record SqsQueueDetails(Broker broker, RequestContext context) {
 
     private List<DescribeShareGroupOffsetsResponseTopic> names() {
         Catalog catalog = broker.cluster().catalog();
-        Collection<Topic> topics = context.caller().tenant() instanceof String tenant ? catalog.topicsOf(tenant) : catalog.topics();
+        Collection<Topic> topics =
+                context.caller().tenant() instanceof String tenant ? catalog.topicsOf(tenant) : catalog.topics();
         context.allowance().chargeItems(topics.size());
         List<Topic> queues = topics.stream().filter(this::isVisibleQueue).toList();
         new ReplyBudget().spend((long) BYTES_PER_NAME * queues.size());
         return queues.stream().map(SqsQueueDetails::entryOf).toList();
     }
 
-    private CompletableFuture<List<DescribeShareGroupOffsetsResponseTopic>> counts(DescribeShareGroupOffsetsRequestGroup group) {
+    private CompletableFuture<List<DescribeShareGroupOffsetsResponseTopic>> counts(
+            DescribeShareGroupOffsetsRequestGroup group) {
         if (group.topics().size() > QueueDetails.SQS_QUEUES_AT_ONCE) {
             return Futures.refuse(Errors.INVALID_REQUEST);
         }

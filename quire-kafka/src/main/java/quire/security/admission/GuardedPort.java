@@ -1,6 +1,5 @@
 package quire.security.admission;
 
-import java.util.function.Supplier;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -16,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import quire.pacing.Transport;
@@ -147,7 +147,9 @@ public final class GuardedPort implements AutoCloseable {
             stranger.moveTo(loggingIn);
             service.serve(channel);
         } else {
-            channel.pipeline().addLast(new ClientHelloReader((isSmall, hello) -> onHello(channel, stranger, kind.enginesFor(hello, secure), isSmall)));
+            channel.pipeline()
+                    .addLast(new ClientHelloReader(
+                            (isSmall, hello) -> onHello(channel, stranger, kind.enginesFor(hello, secure), isSmall)));
             stranger.moveTo(silent);
         }
     }
@@ -158,7 +160,8 @@ public final class GuardedPort implements AutoCloseable {
      * begins few of them between its rounds of accepting. Nothing tells a new honest caller from the crowd until it has been
      * answered, so it waits in a borrowed place if it can, where it isn't displaced.
      */
-    private void onHello(SocketChannel channel, UnauthenticatedConnection stranger, Supplier<SSLEngine> engines, boolean isSmall) {
+    private void onHello(
+            SocketChannel channel, UnauthenticatedConnection stranger, Supplier<SSLEngine> engines, boolean isSmall) {
         boolean mustWait = switch (stranger.reputation()) {
             case HAS_LOGGED_IN -> false;
             case UNKNOWN -> loggingIn.isCrowded();

@@ -1,7 +1,7 @@
 package quire.security.admission;
 
-import io.netty.buffer.ByteBuf;
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.buffer.ByteBuf;
 import java.lang.management.ManagementFactory;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;

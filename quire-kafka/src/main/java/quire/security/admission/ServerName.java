@@ -18,7 +18,8 @@ final class ServerName {
     /** Empty unless its first record names one. It is only a hint, and the engine judges the hello. */
     static String in(ByteBuf records) {
         try {
-            ByteBuf hello = records.slice(records.readerIndex(), 5 + records.getUnsignedShort(records.readerIndex() + 3));
+            ByteBuf hello =
+                    records.slice(records.readerIndex(), 5 + records.getUnsignedShort(records.readerIndex() + 3));
             hello.skipBytes(FIXED_BYTES);
             hello.skipBytes(hello.readUnsignedByte()); // The session's id
             hello.skipBytes(hello.readUnsignedShort()); // Ciphers

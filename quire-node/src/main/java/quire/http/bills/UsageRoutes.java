@@ -145,7 +145,8 @@ public final class UsageRoutes {
         if (node.broker().cluster().restoration().isUnderWay()) {
             throw new ApiException(
                     ApiException.CONFLICT,
-                    "the cluster is being restored, so its bills are only partly there", "; see `quire status`");
+                    "the cluster is being restored, so its bills are only partly there",
+                    "; see `quire status`");
         }
     }
 }

@@ -1,6 +1,5 @@
 package quire.http.client;
 
-import quire.http.report.QuotaUse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -28,6 +27,7 @@ import quire.http.report.ForkReport;
 import quire.http.report.MoveReport;
 import quire.http.report.NodeStatusReport;
 import quire.http.report.PiecesReport;
+import quire.http.report.QuotaUse;
 import quire.http.report.RestoreReport;
 import quire.http.report.UpgradeReport;
 import quire.http.report.VerifyReport;

@@ -1,8 +1,5 @@
 package quire.http.console;
 
-import quire.http.metrics.TenantMetrics;
-import quire.http.inventory.TenantInventories;
-import quire.http.inventory.Inventory;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +14,9 @@ import quire.http.Response;
 import quire.http.admin.NodeSurvey;
 import quire.http.bills.UsageRoutes;
 import quire.http.client.BillQuery;
+import quire.http.inventory.Inventory;
+import quire.http.inventory.TenantInventories;
+import quire.http.metrics.TenantMetrics;
 import quire.http.report.HourlyReport;
 import quire.http.report.TenantReport;
 import quire.kafka.Caller;
@@ -36,14 +36,19 @@ public record AccountRoutes(NodeView node, UsageRoutes usage, TenantInventories 
                 new TenantInventories(
                         () -> node.broker().cluster().catalog().tenants(),
                         tenant -> Inventory.take(node, tenant, Caller.ANYONE),
-                        () -> Inventory.take(node, null, Caller.ANYONE), System::nanoTime));
+                        () -> Inventory.take(node, null, Caller.ANYONE),
+                        System::nanoTime));
     }
 
     /**
      * @param tenant null for an operator, and for everybody while authentication is off
      * @param namePrefix what a tenant's login must begin its names with
      */
-    record Identity(@Nullable String login, @Nullable String tenant, boolean restricted, @Nullable String namePrefix) {}
+    record Identity(
+            @Nullable String login,
+            @Nullable String tenant,
+            boolean restricted,
+            @Nullable String namePrefix) {}
 
     public Response identity(Request request) {
         HttpAuthenticator.Pass pass = request.pass();
@@ -73,7 +78,8 @@ public record AccountRoutes(NodeView node, UsageRoutes usage, TenantInventories 
         String tenant = tenantOf(request);
         // A right may just have been taken away.
         var _ = node.syncedCatalog();
-        return TenantMetrics.scrape(inventories.covering(tenant), tenant, request.pass().caller());
+        return TenantMetrics.scrape(
+                inventories.covering(tenant), tenant, request.pass().caller());
     }
 
     /** Without the bills of earlier tenants of that name. */

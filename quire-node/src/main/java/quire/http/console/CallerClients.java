@@ -1,40 +1,24 @@
 package quire.http.console;
 
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.jspecify.annotations.Nullable;
 import quire.admin.Answers;
-import quire.admin.GroupDetails;
-import quire.admin.GroupSeek;
-import quire.admin.MessageSearch;
-import quire.admin.QueueReport;
-import quire.admin.ReadLimits;
-import quire.admin.Redrive;
-import quire.admin.TopicDetails;
 import quire.http.ApiException;
 import quire.http.NodeView;
 import quire.http.Request;
 import quire.http.Response;
-import quire.http.admin.PieceSurvey;
 import quire.http.health.ClusterSurvey;
 import quire.http.inventory.Inventory;
 import quire.http.inventory.SharedAnswer;
 import quire.http.report.NodeStatusReport;
-import quire.input.InputException;
-import quire.kafka.Caller;
 import quire.kafka.acl.LoginRights;
-import quire.model.metadata.Topic;
 
 /** Does a request's work with Kafka clients that have the caller's login, and words their failures. Calls block. */
 public final class CallerClients {

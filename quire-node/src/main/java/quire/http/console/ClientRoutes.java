@@ -1,24 +1,16 @@
 package quire.http.console;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Map;
-import java.util.HashMap;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.SortedMap;
-import java.util.stream.Collectors;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.KafkaException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
-import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.jspecify.annotations.Nullable;
-import quire.admin.Answers;
 import quire.admin.GroupDetails;
 import quire.admin.GroupSeek;
 import quire.admin.MessageSearch;
@@ -31,13 +23,9 @@ import quire.http.NodeView;
 import quire.http.Request;
 import quire.http.Response;
 import quire.http.admin.PieceSurvey;
-import quire.http.health.ClusterSurvey;
 import quire.http.inventory.Inventory;
-import quire.http.inventory.SharedAnswer;
-import quire.http.report.NodeStatusReport;
 import quire.input.InputException;
 import quire.kafka.Caller;
-import quire.kafka.acl.LoginRights;
 import quire.model.metadata.Topic;
 
 /** The URLs about one topic, group or queue. They do what the command line does, with the caller's login. Calls block. */
@@ -171,8 +159,9 @@ public final class ClientRoutes {
         return kafka.asCaller(request, (admin, clients) -> {
             QueueReport queue = QueueReport.fetchAny(admin, clients, request.text("name"));
             Caller caller = request.pass().caller();
-            boolean seesSettings = !queue.sqs() && caller.mayOnGroup(
-                    AclOperation.DESCRIBE_CONFIGS, caller.namespace().toFull(queue.group()));
+            boolean seesSettings = !queue.sqs()
+                    && caller.mayOnGroup(
+                            AclOperation.DESCRIBE_CONFIGS, caller.namespace().toFull(queue.group()));
             return new QueueView(
                     queue.group(),
                     queue.sqs(),

@@ -1,8 +1,8 @@
 package quire.http.console;
 
-import java.util.Locale;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import quire.http.ApiException;
 import quire.http.NodeView;

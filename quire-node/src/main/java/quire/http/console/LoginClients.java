@@ -1,6 +1,5 @@
 package quire.http.console;
 
-import quire.security.Scram;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +17,7 @@ import quire.model.metadata.Catalog;
 import quire.model.metadata.Login;
 import quire.model.metadata.Topic;
 import quire.model.metadata.Topology;
+import quire.security.Scram;
 import quire.security.Tls;
 import quire.security.Verifier;
 

@@ -2,7 +2,6 @@ package quire.http.console;
 
 import java.time.Duration;
 import java.util.Collection;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +19,6 @@ import quire.kafka.Caller;
 import quire.kafka.quota.TenantActivity;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Quota;
-import quire.model.metadata.Topic;
 
 /** Finds out what one tenant uses of each quota, from what the nodes count anyway. Calls block. */
 public record QuotaSurvey(NodeView node, String tenant) {
@@ -34,19 +32,34 @@ public record QuotaSurvey(NodeView node, String tenant) {
         SortedMap<String, Long> use = new TreeMap<>();
         for (Quota quota : Quota.values()) {
             parts.forEach(part -> use.merge(
-                    quota.key(), part.use().getOrDefault(quota.key(), 0L), quota.isForCluster() ? Long::sum : Math::max));
+                    quota.key(),
+                    part.use().getOrDefault(quota.key(), 0L),
+                    quota.isForCluster() ? Long::sum : Math::max));
         }
-        use.put(Quota.PARTITIONS.key(), inventory.topics().stream().mapToLong(Inventory.TopicRow::partitions).sum());
-        use.put(Quota.STORED_BYTES.key(), inventory.topics().stream().mapToLong(Inventory.TopicRow::bytes).sum());
+        use.put(
+                Quota.PARTITIONS.key(),
+                inventory.topics().stream()
+                        .mapToLong(Inventory.TopicRow::partitions)
+                        .sum());
+        use.put(
+                Quota.STORED_BYTES.key(),
+                inventory.topics().stream().mapToLong(Inventory.TopicRow::bytes).sum());
         // It caps what topics ask for, and can't be used up.
         use.remove(Quota.RETENTION_MS.key());
-        long running = node.broker().cluster().topology().nodes().values().stream().filter(NodeInfo::isRunning).count();
-        return new QuotaUse(use, inventory.complete() && parts.size() >= running && parts.stream().allMatch(QuotaUse::complete));
+        long running = node.broker().cluster().topology().nodes().values().stream()
+                .filter(NodeInfo::isRunning)
+                .count();
+        return new QuotaUse(
+                use,
+                inventory.complete()
+                        && parts.size() >= running
+                        && parts.stream().allMatch(QuotaUse::complete));
     }
 
     public QuotaUse ofThisNode() {
         Optional<Long> written = await(node.writeRateOf(tenant).thenApply(Optional::of));
-        Optional<Integer> ids = await(node.broker().service(TransactionDesk.class).list(tenant)).map(List::size);
+        Optional<Integer> ids =
+                await(node.broker().service(TransactionDesk.class).list(tenant)).map(List::size);
         TenantActivity activity = node.accounts().activity;
         Held groups = node.groupsOf(tenant);
         return new QuotaUse(
@@ -64,6 +77,8 @@ public record QuotaSurvey(NodeView node, String tenant) {
 
     /** A copy, since other callers may be waiting for the same answer. */
     private static <T> Optional<T> await(CompletableFuture<Optional<T>> answer) {
-        return answer.copy().completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS).join();
+        return answer.copy()
+                .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 }

@@ -66,7 +66,8 @@ public record SetupRoutes(NodeView node, CallerClients kafka) {
         String name = request.text("name");
         Integer partitions = partitionsIn(request);
         return kafka.asCaller(request, (admin, clients) -> {
-            QueueSetup.Created queue = new QueueSetup(admin, clients, name).create(request.text("topic", name), partitions, Map.of());
+            QueueSetup.Created queue =
+                    new QueueSetup(admin, clients, name).create(request.text("topic", name), partitions, Map.of());
             kafka.noteChange(request, "CreateQueue " + name);
             return queue;
         });
@@ -86,14 +87,17 @@ public record SetupRoutes(NodeView node, CallerClients kafka) {
         return kafka.asCaller(request, (admin, clients) -> {
             // A producer would create it, or wait for it.
             Answers.await(topic, admin.describeTopics(List.of(topic)).allTopicNames());
-            KafkaProducer<byte[], byte[]> producer = clients.producer(Map.of("buffer.memory", BUFFER_BYTES, "linger.ms", 0));
+            KafkaProducer<byte[], byte[]> producer =
+                    clients.producer(Map.of("buffer.memory", BUFFER_BYTES, "linger.ms", 0));
             try {
-                RecordMetadata stored = Answers.await(producer.send(new ProducerRecord<>(topic, bytesOf(message.key), bytesOf(message.value))));
+                RecordMetadata stored = Answers.await(
+                        producer.send(new ProducerRecord<>(topic, bytesOf(message.key), bytesOf(message.value))));
                 kafka.noteChange(request, "Send to " + topic);
                 return new Sent(stored.partition(), stored.offset());
             } catch (TimeoutException _) {
                 throw new ApiException(
-                        ApiException.UNAVAILABLE, "the cluster didn't confirm the message in time, but it may have been stored");
+                        ApiException.UNAVAILABLE,
+                        "the cluster didn't confirm the message in time, but it may have been stored");
             } finally {
                 producer.close(Duration.ZERO);
             }
@@ -113,7 +117,8 @@ public record SetupRoutes(NodeView node, CallerClients kafka) {
             }
             common.put("sasl.mechanism", LoginClients.mechanismOf(request.pass().name(), node));
             boolean isPublic = tls.folder().publicCertificate() != null;
-            var login = new ClientLogin(request.pass().name(), PASSWORD, isPublic ? null : Path.of(Secrets.AUTHORITIES));
+            var login =
+                    new ClientLogin(request.pass().name(), PASSWORD, isPublic ? null : Path.of(Secrets.AUTHORITIES));
             var connection = new Connection(
                     login.forJava(),
                     login.forLibrdkafka(),

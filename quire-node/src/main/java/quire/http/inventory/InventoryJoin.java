@@ -1,7 +1,5 @@
 package quire.http.inventory;
 
-import java.util.stream.Stream;
-import quire.feature.queues.SqsTopics;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -14,10 +12,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
 import quire.admin.QueueReport;
 import quire.feature.queues.QueueStatus;
+import quire.feature.queues.SqsTopics;
 import quire.groups.coordinator.GroupSummary;
 import quire.kafka.Caller;
 import quire.model.metadata.Catalog;
@@ -70,7 +70,9 @@ final class InventoryJoin {
                         .map(this::groupRow)
                         .toList(),
                 Stream.concat(
-                                groups.values().stream().filter(GroupSummary::isQueue).map(this::queueRow),
+                                groups.values().stream()
+                                        .filter(GroupSummary::isQueue)
+                                        .map(this::queueRow),
                                 visible.stream().filter(SqsTopics::isQueue).map(this::sqsRow))
                         .toList(),
                 journals.size() >= journalCount,
@@ -160,8 +162,18 @@ final class InventoryJoin {
         String name = caller.namespace().toShort(topic.name());
         if (sqsQueues.get(topic.partitionId(0)) instanceof QueueStatus queue) {
             return new Inventory.QueueRow(
-                    name, 0, queue.waiting(), queue.inFlight(), queue.delayed(), queue.dying(), queue.totals().deadLettered(),
-                    queue.parked(), queue.unexamined(), List.of(name), false, true);
+                    name,
+                    0,
+                    queue.waiting(),
+                    queue.inFlight(),
+                    queue.delayed(),
+                    queue.dying(),
+                    queue.totals().deadLettered(),
+                    queue.parked(),
+                    queue.unexamined(),
+                    List.of(name),
+                    false,
+                    true);
         }
         // It gets its row at the first receive, so none of its messages has been looked at.
         long sent = messagesByTopic.getOrDefault(name, 0L);

@@ -1,9 +1,9 @@
 package quire.http.inventory;
 
-import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import quire.model.TokenBucket;
@@ -32,21 +32,27 @@ public final class TenantInventories {
     private final LongSupplier nanos;
     private final TokenBucket fresh;
 
-    public TenantInventories(Supplier<Tenants> tenants, Function<String, Inventory> ofTenant, Supplier<Inventory> ofAll, LongSupplier nanos) {
+    public TenantInventories(
+            Supplier<Tenants> tenants,
+            Function<String, Inventory> ofTenant,
+            Supplier<Inventory> ofAll,
+            LongSupplier nanos) {
         this.nanos = nanos;
         this.fresh = new TokenBucket(nanos.getAsLong());
         this.tenants = tenants;
         this.ofTenant = ofTenant;
         this.shared = new SharedAnswer<>(
                 SHARED_FOR,
-                () -> new Shared(tenants.get().all().stream().map(Tenant::id).collect(Collectors.toSet()), ofAll.get()));
+                () -> new Shared(
+                        tenants.get().all().stream().map(Tenant::id).collect(Collectors.toSet()), ofAll.get()));
     }
 
     /** Blocks. */
     public Aged covering(String tenant) {
         if (!mayAskAfresh()) {
             SharedAnswer.Timed<Shared> answer = shared.get().join();
-            if (!(tenants.get().named(tenant) instanceof Tenant row) || answer.value().knownBefore.contains(row.id())) {
+            if (!(tenants.get().named(tenant) instanceof Tenant row)
+                    || answer.value().knownBefore.contains(row.id())) {
                 return new Aged(answer.value().inventory, answer.age());
             }
         }

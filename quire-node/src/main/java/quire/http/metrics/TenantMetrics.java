@@ -39,12 +39,14 @@ public final class TenantMetrics {
                 .filter(row -> Topic.tenantOf(row.name()).equals(tenant))
                 .filter(row -> (row instanceof Inventory.QueueRow queue && queue.sqs())
                         || caller.mayOnGroup(AclOperation.DESCRIBE, row.name()))
-                .filter(row -> row.topics().stream().allMatch(topic -> caller.mayOnTopic(AclOperation.DESCRIBE, topic)));
+                .filter(row ->
+                        row.topics().stream().allMatch(topic -> caller.mayOnTopic(AclOperation.DESCRIBE, topic)));
     }
 
     private void group(Inventory.GroupRow row) {
         String[] group = {"group", caller.namespace().toShort(row.name())};
-        out.gauge("quire.own.group.lag.messages", row.committedLag(), "In the partitions where it has committed.", group);
+        out.gauge(
+                "quire.own.group.lag.messages", row.committedLag(), "In the partitions where it has committed.", group);
         out.gauge(
                 "quire.own.group.uncommitted.messages",
                 row.lag() - row.committedLag(),
@@ -56,11 +58,24 @@ public final class TenantMetrics {
     private void queue(Inventory.QueueRow row) {
         String[] queue = {"queue", caller.namespace().toShort(row.name()), "api", row.sqs() ? "sqs" : "kafka"};
         out.gauge("quire.own.queue.waiting.messages", row.waiting(), "Ready for a worker, or unexamined.", queue);
-        out.gauge("quire.own.queue.unexamined.messages", row.unexamined(), "Those of the waiting that may be delayed.", queue);
-        out.gauge("quire.own.queue.in.flight.messages", row.inFlight(), "Locked by a worker, or hidden after a receive.", queue);
+        out.gauge(
+                "quire.own.queue.unexamined.messages",
+                row.unexamined(),
+                "Those of the waiting that may be delayed.",
+                queue);
+        out.gauge(
+                "quire.own.queue.in.flight.messages",
+                row.inFlight(),
+                "Locked by a worker, or hidden after a receive.",
+                queue);
         out.gauge("quire.own.queue.delayed.messages", row.delayed(), "Not due yet, or backing off.", queue);
-        out.gauge("quire.own.queue.dying.messages", row.dying(), "Waiting for their dead letters to be written.", queue);
-        out.gauge("quire.own.queue.parked.messages", row.parked(), "Kept for a redrive after their last delivery.", queue);
+        out.gauge(
+                "quire.own.queue.dying.messages", row.dying(), "Waiting for their dead letters to be written.", queue);
+        out.gauge(
+                "quire.own.queue.parked.messages",
+                row.parked(),
+                "Kept for a redrive after their last delivery.",
+                queue);
         out.counter("quire.own.queue.dead.letters", row.dead(), "Since the queue's start or last reset.", queue);
         if (!row.sqs()) {
             out.gauge("quire.own.queue.workers", row.workers(), "A share group's members.", queue);

@@ -17,11 +17,15 @@ class TenantInventoriesTest {
 
     private Tenants tenants = withAcme(1);
     private long nanos;
-    private final TenantInventories inventories = new TenantInventories(() -> tenants, _ -> OWN, () -> SHARED, () -> nanos);
+    private final TenantInventories inventories =
+            new TenantInventories(() -> tenants, _ -> OWN, () -> SHARED, () -> nanos);
 
     @Test
     void aCrowdOfScrapesHasTheNodesAskedOnlyAFewTimesASecond() {
-        assertThat(scrape(100)).startsWith(OWN).filteredOn(OWN::equals).hasSizeLessThanOrEqualTo(TenantInventories.FRESH_PER_SECOND + 1);
+        assertThat(scrape(100))
+                .startsWith(OWN)
+                .filteredOn(OWN::equals)
+                .hasSizeLessThanOrEqualTo(TenantInventories.FRESH_PER_SECOND + 1);
 
         nanos += TimeUnit.SECONDS.toNanos(1);
 
@@ -38,7 +42,9 @@ class TenantInventoriesTest {
     }
 
     private List<Inventory> scrape(int times) {
-        return Stream.generate(() -> inventories.covering("acme").inventory()).limit(times).toList();
+        return Stream.generate(() -> inventories.covering("acme").inventory())
+                .limit(times)
+                .toList();
     }
 
     private static Tenants withAcme(long id) {

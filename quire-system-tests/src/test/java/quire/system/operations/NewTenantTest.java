@@ -1,20 +1,14 @@
 package quire.system.operations;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -36,6 +30,7 @@ import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -95,25 +90,31 @@ class NewTenantTest {
         var settings = new Properties();
         settings.load(new StringReader(snippet("bootstrap.servers")
                 .replace("YOUR-PASSWORD", PASSWORD)
-                .replace("ca.pem", Files.writeString(dir.resolve("ca.pem"), snippet("CERTIFICATE")).toString())));
+                .replace(
+                        "ca.pem",
+                        Files.writeString(dir.resolve("ca.pem"), snippet("CERTIFICATE"))
+                                .toString())));
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
             go("");
             Await.until("the console shows what it uses", PATIENCE, () -> {
                 producer.send(new ProducerRecord<>("orders", "more")).get();
                 return browser.text("#quotas")
-                        .matches("(?s).*Writes\\s+[1-9].* of 33.6 MB/s.*Storage\\s+[1-9].*Partitions\\s+2 of 4,000.*node\\s+[1-9]\\d* of 1,000.*");
+                        .matches(
+                                "(?s).*Writes\\s+[1-9].* of 33.6 MB/s.*Storage\\s+[1-9].*Partitions\\s+2 of 4,000.*node\\s+[1-9]\\d* of 1,000.*");
             });
         }
         browser.screenshot(Path.of("target/console-quotas.png"));
-
     }
 
     @Test
     void messagesOfSeveralPartitionsArePagedBothWaysAndFoundInAnyCase() throws Exception {
         ClientLogin login = signUp("pages");
         try (Admin admin = Admin.create(SECURITY.settings(login));
-                var producer = new KafkaProducer<>(SECURITY.settings(login), new StringSerializer(), new StringSerializer())) {
-            admin.createTopics(List.of(new NewTopic("Notes", 3, (short) 3))).all().get();
+                var producer =
+                        new KafkaProducer<>(SECURITY.settings(login), new StringSerializer(), new StringSerializer())) {
+            admin.createTopics(List.of(new NewTopic("Notes", 3, (short) 3)))
+                    .all()
+                    .get();
             long first = System.currentTimeMillis();
             for (int n = 0; n < 120; n++) {
                 producer.send(new ProducerRecord<>("Notes", n % 3, first + n, "Note-" + n + ".", ""));
@@ -122,7 +123,8 @@ class NewTenantTest {
 
         ConsoleUser.logIn(browser, address(), login, "topics");
         browser.awaitText("#who", "pages");
-        for (var way : Map.of("start", List.of(0, 50, 100), "end", List.of(119, 69, 19)).entrySet()) {
+        for (var way : Map.of("start", List.of(0, 50, 100), "end", List.of(119, 69, 19))
+                .entrySet()) {
             go("topic?name=Notes&q=nOTE-&from=" + way.getKey());
             for (int top : way.getValue()) {
                 browser.awaitText("tbody tr", "Note-" + top + "\\.");
@@ -131,7 +133,8 @@ class NewTenantTest {
             browser.awaitText(".pager", "^20 shown");
         }
         assertThat(get("search?q=notes", login)).contains("\"topics\":[\"Notes\"]");
-        assertThat(call("topic/messages?name=Notes&past=0.x", login, null).statusCode()).isEqualTo(400);
+        assertThat(call("topic/messages?name=Notes&past=0.x", login, null).statusCode())
+                .isEqualTo(400);
         assertThat(call("topic?name=nonesuch", login, null).body().strip()).isEqualTo("there is no topic nonesuch");
     }
 
@@ -156,12 +159,15 @@ class NewTenantTest {
                 new AccessKey(shown.getProperty("AWS_ACCESS_KEY_ID"), shown.getProperty("AWS_SECRET_ACCESS_KEY")),
                 Files.writeString(dir.resolve("ca.pem"), snippet("CERTIFICATE")))) {
             String url = sqs.createQueue(r -> r.queueName("parcels")).queueUrl();
-            List.of("a", "b", "c").forEach(body -> sqs.sendMessage(r -> r.queueUrl(url).messageBody(body)));
+            List.of("a", "b", "c")
+                    .forEach(body -> sqs.sendMessage(r -> r.queueUrl(url).messageBody(body)));
             awaitScrape(login, "quire_own_queue_waiting_messages{api=\"sqs\",queue=\"parcels\"} 3.0");
             assertThat(SECURITY.quire("queue", "list", "mail.").checked())
                     .containsPattern("mail.letters +0 +1 +0 ")
                     .containsPattern("mail.parcels +sqs +3 +0 ");
-            assertThat(sqs.receiveMessage(r -> r.queueUrl(url).visibilityTimeout(3600)).messages()).hasSize(1);
+            assertThat(sqs.receiveMessage(r -> r.queueUrl(url).visibilityTimeout(3600))
+                            .messages())
+                    .hasSize(1);
         }
         go("queues");
         browser.awaitText("tbody", "parcels\\s+parcels\\s+SQS\\s+2\\s+1\\s");
@@ -170,20 +176,28 @@ class NewTenantTest {
 
         var restricted = new ClientLogin("mail.watcher", PASSWORD, login.authorities());
         try (Admin admin = Admin.create(SECURITY.settings(login))) {
-            admin.alterConsumerGroupOffsets("a\"b\nc", Map.of(new TopicPartition("parcels", 0), new OffsetAndMetadata(1))).all().get();
+            admin.alterConsumerGroupOffsets(
+                            "a\"b\nc", Map.of(new TopicPartition("parcels", 0), new OffsetAndMetadata(1)))
+                    .all()
+                    .get();
             admin.alterUserScramCredentials(List.of(new UserScramCredentialUpsertion(
                             restricted.name(), new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 4096), PASSWORD)))
                     .all()
                     .get();
-            admin.createAcls(List.of(mayDescribe(restricted, ResourceType.TOPIC, "parcels"), mayDescribe(restricted, ResourceType.GROUP, "letters")))
+            admin.createAcls(List.of(
+                            mayDescribe(restricted, ResourceType.TOPIC, "parcels"),
+                            mayDescribe(restricted, ResourceType.GROUP, "letters")))
                     .all()
                     .get();
         }
         awaitScrape(login, "quire_own_group_lag_messages{group=\"a\\\"b\\nc\"} 2.0");
         awaitScrape(login, "quire_own_queue_waiting_messages{api=\"kafka\",queue=\"letters\"} 1.0");
-        assertThat(awaitScrape(restricted, "in_flight_messages{api=\"sqs\",queue=\"parcels\"} 1.0")).doesNotContain("letters\"", "group=");
+        assertThat(awaitScrape(restricted, "in_flight_messages{api=\"sqs\",queue=\"parcels\"} 1.0"))
+                .doesNotContain("letters\"", "group=");
         assertThat(get("queue?name=parcels", restricted)).contains("\"sqs\":true");
-        assertThat(call("topic/send?name=parcels", restricted, "{\"value\": \"x\"}").statusCode()).isEqualTo(403);
+        assertThat(call("topic/send?name=parcels", restricted, "{\"value\": \"x\"}")
+                        .statusCode())
+                .isEqualTo(403);
         assertThat(call("queue/create?name=mine", restricted, "").statusCode()).isEqualTo(403);
         assertThat(call("account/use", restricted, null).statusCode()).isEqualTo(403);
 
@@ -193,12 +207,18 @@ class NewTenantTest {
             assertThat(call(path, rival, null).statusCode()).as(path).isEqualTo(403);
         }
         assertThat(call("queue?name=mail.parcels", rival, null).statusCode()).isEqualTo(404);
-        assertThat(call("topic/send?name=mail.parcels", rival, "{\"value\": \"x\"}").statusCode()).isEqualTo(404);
+        assertThat(call("topic/send?name=mail.parcels", rival, "{\"value\": \"x\"}")
+                        .statusCode())
+                .isEqualTo(404);
     }
 
     /** As docs/reference/http.md says. */
     private static ClientLogin signUp(String name) {
-        assertThat(call("tenants", SECURITY.operator, "[{\"name\": \"%s\", \"password\": \"%s\"}]".formatted(name, PASSWORD)).body())
+        assertThat(call(
+                                "tenants",
+                                SECURITY.operator,
+                                "[{\"name\": \"%s\", \"password\": \"%s\"}]".formatted(name, PASSWORD))
+                        .body())
                 .isEqualTo("[\"\"]");
         var login = new ClientLogin(name, PASSWORD, SECURITY.operator.authorities());
         assertThat(get("session", login)).contains("\"tenant\":\"" + name + "\"");
@@ -229,7 +249,9 @@ class NewTenantTest {
     }
 
     private static String snippet(String part) {
-        return browser.evaluate("[...document.querySelectorAll('.snippet')].map(each => each.textContent).find(text => text.includes('" + part + "'))")
+        return browser.evaluate(
+                        "[...document.querySelectorAll('.snippet')].map(each => each.textContent).find(text => text.includes('"
+                                + part + "'))")
                 .asText();
     }
 
@@ -244,6 +266,10 @@ class NewTenantTest {
     /** A POST if it has a body. */
     private static HttpResponse<String> call(String path, ClientLogin login, @Nullable String body) {
         return ConsoleUser.call(
-                SECURITY.trust, body == null ? "GET" : "POST", address() + "api/" + path, ConsoleUser.basic(login), body == null ? "" : body);
+                SECURITY.trust,
+                body == null ? "GET" : "POST",
+                address() + "api/" + path,
+                ConsoleUser.basic(login),
+                body == null ? "" : body);
     }
 }

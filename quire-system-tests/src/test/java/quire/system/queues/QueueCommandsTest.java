@@ -2,16 +2,16 @@ package quire.system.queues;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.apache.kafka.clients.admin.NewTopic;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.AcknowledgeType;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import quire.system.Await;
 
 /** What {@code quire queue} shows of a queue, and does to it. */
@@ -78,7 +78,9 @@ class QueueCommandsTest extends TenantWithQueues {
 
     @Test
     void aCreatedQueueKeepsEarlierJobsAndRunsACommandUntilEachSucceedsOrDies(@TempDir Path dir) throws Exception {
-        admin.createTopics(List.of(new NewTopic("scripted", 1, (short) 3))).all().get();
+        admin.createTopics(List.of(new NewTopic("scripted", 1, (short) 3)))
+                .all()
+                .get();
         for (String job : List.of("good", "$(touch evaluated)", "flaky")) {
             producer.send(new ProducerRecord<>("scripted", job)).get();
         }
@@ -86,10 +88,15 @@ class QueueCommandsTest extends TenantWithQueues {
         assertThat(listed("scripted", "WAITING")).isEqualTo("3");
         quire("alter scripted --max-deliveries 2 --set share.redelivery.backoff.ms=0s");
 
-        consume("scripted", 5, "cd " + dir + "; job=$(cat); echo \"$job $QUIRE_DELIVERIES\" >>ran; [ \"$job\" = good -o \"$job$QUIRE_DELIVERIES\" = flaky2 ]");
+        consume(
+                "scripted",
+                5,
+                "cd " + dir
+                        + "; job=$(cat); echo \"$job $QUIRE_DELIVERIES\" >>ran; [ \"$job\" = good -o \"$job$QUIRE_DELIVERIES\" = flaky2 ]");
 
         assertThat(Files.readAllLines(dir.resolve("ran")))
-                .containsExactlyInAnyOrder("good 1", "flaky 1", "flaky 2", "$(touch evaluated) 1", "$(touch evaluated) 2");
+                .containsExactlyInAnyOrder(
+                        "good 1", "flaky 1", "flaky 2", "$(touch evaluated) 1", "$(touch evaluated) 2");
         Await.until("one is dead", PATIENCE, () -> listed("scripted", "DEAD").equals("1"));
         assertThat(refusalOf("create scripted")).contains("already exists");
         assertThat(quire("describe scripted")).contains("2 messages accepted");
@@ -115,7 +122,16 @@ class QueueCommandsTest extends TenantWithQueues {
     }
 
     private void consume(String queue, int deliveries, String command) throws IOException {
-        cluster.quire("queue", "consume", queue, "-n", "" + deliveries, "--exec", command, "--client-config", clientConfig().toString())
+        cluster.quire(
+                        "queue",
+                        "consume",
+                        queue,
+                        "-n",
+                        "" + deliveries,
+                        "--exec",
+                        command,
+                        "--client-config",
+                        clientConfig().toString())
                 .checked();
     }
 

@@ -7,8 +7,8 @@ import static quire.system.security.LoneNode.LONG;
 import static quire.system.security.LoneNode.PATIENCE;
 import static quire.system.security.LoneNode.VERIFIER;
 
-import java.net.Socket;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -223,7 +223,8 @@ class CredentialsTest {
         node.start();
         awaitStatus("operator.ada", 200);
 
-        SSLSocketFactory browser = Pem.trusting(Files.readString(node.security.resolve("public.pem"))).getSocketFactory();
+        SSLSocketFactory browser = Pem.trusting(Files.readString(node.security.resolve("public.pem")))
+                .getSocketFactory();
         assertThat(pageAt("console.example.com", browser)).startsWith("HTTP/1.1 200");
         assertThat(pageAt("other.example.com", node.trusting)).startsWith("HTTP/1.1 403");
     }

@@ -47,15 +47,21 @@ final class TestAuthority {
         issueFor(folder, der(SEQUENCE, addressEntry(address)), validFor, own);
     }
 
-    void issueWithName(Path folder, String address, String hostName, Duration validFor) throws GeneralSecurityException, IOException {
-        issueFor(folder, der(SEQUENCE, addressEntry(address), der(0x82, hostName.getBytes(US_ASCII))), validFor, newKey());
+    void issueWithName(Path folder, String address, String hostName, Duration validFor)
+            throws GeneralSecurityException, IOException {
+        issueFor(
+                folder,
+                der(SEQUENCE, addressEntry(address), der(0x82, hostName.getBytes(US_ASCII))),
+                validFor,
+                newKey());
     }
 
     private static byte[] addressEntry(String address) {
         return der(0x87, InetAddress.ofLiteral(address).getAddress());
     }
 
-    private void issueFor(Path folder, byte[] names, Duration validFor, KeyPair own) throws GeneralSecurityException, IOException {
+    private void issueFor(Path folder, byte[] names, Duration validFor, KeyPair own)
+            throws GeneralSecurityException, IOException {
         byte[] extension = der(SEQUENCE, HexFormat.of().parseHex("0603551d11"), der(4, names));
         String certificate = sign("node", own, validFor, extension);
         Files.createDirectories(folder);
