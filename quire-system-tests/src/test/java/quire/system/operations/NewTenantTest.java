@@ -2,6 +2,7 @@ package quire.system.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.URI;
@@ -232,12 +233,9 @@ class NewTenantTest {
     }
 
     private static String awaitScrape(ClientLogin login, String line) {
-        var scrape = new AtomicReference<>("");
-        Await.until("the scrape has " + line, PATIENCE, () -> {
-            scrape.set(get("metrics", login));
-            return scrape.get().contains(line);
-        });
-        return scrape.get();
+        List<String> scrapes = new ArrayList<>();
+        Await.until("the scrape has " + line, PATIENCE, () -> scrapes.add(get("metrics", login)) && scrapes.getLast().contains(line));
+        return scrapes.getLast();
     }
 
     private static void logIn(ClientLogin login) {
