@@ -2,7 +2,6 @@ package quire.system.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.URI;
@@ -10,10 +9,10 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
@@ -234,7 +233,10 @@ class NewTenantTest {
 
     private static String awaitScrape(ClientLogin login, String line) {
         List<String> scrapes = new ArrayList<>();
-        Await.until("the scrape has " + line, PATIENCE, () -> scrapes.add(get("metrics", login)) && scrapes.getLast().contains(line));
+        Await.until(
+                "the scrape has " + line,
+                PATIENCE,
+                () -> scrapes.add(get("metrics", login)) && scrapes.getLast().contains(line));
         return scrapes.getLast();
     }
 
