@@ -145,8 +145,8 @@ final class NodeAssembler {
         var history = new HistoryReader(self, host, localPieces, backlogReads, evicted, cluster, calls);
 
         quarantined = new QuarantinedReplicas(store, new Salvage(store, catalog));
-        var quietWindow = new InFlightWindow(config.windowBytes(), background.quietDelay());
-        var hotWindow = new InFlightWindow(config.windowBytes(), background.quietDelay());
+        var quietWindow = InFlightWindow.forQuietJournals(config.windowBytes(), background.quietDelay());
+        var hotWindow = InFlightWindow.forHotJournals(config.windowBytes(), background.quietDelay());
         var spaceAdmission = new SpaceAdmission(
                 self,
                 cluster,

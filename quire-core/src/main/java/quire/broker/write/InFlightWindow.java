@@ -21,15 +21,25 @@ public final class InFlightWindow {
 
     private final int maxBytes;
     private final WindowSize size;
+    private final boolean areAllBusy;
     private final Map<String, int[]> costByTenant = new HashMap<>();
     private final WindowTurns turns = new WindowTurns();
     private final WindowTurns largeTurns = new WindowTurns();
     private long totalCost;
     private long largeCost;
 
-    public InFlightWindow(int maxBytes, QuietDelay quietDelay) {
+    private InFlightWindow(int maxBytes, QuietDelay quietDelay, boolean areAllBusy) {
         this.maxBytes = maxBytes;
         this.size = new WindowSize(maxBytes, quietDelay);
+        this.areAllBusy = areAllBusy;
+    }
+
+    public static InFlightWindow forQuietJournals(int maxBytes, QuietDelay quietDelay) {
+        return new InFlightWindow(maxBytes, quietDelay, false);
+    }
+
+    public static InFlightWindow forHotJournals(int maxBytes, QuietDelay quietDelay) {
+        return new InFlightWindow(maxBytes, quietDelay, true);
     }
 
     public static int costOf(BatchBytes batch) {
@@ -68,19 +78,20 @@ public final class InFlightWindow {
     }
 
     /**
-     * A large batch needs this besides its tenant's room, or one of each busy tenant would keep the window from closing.
-     * Journals take turns at it.
+     * A large batch needs this besides its tenant's room. Journals take turns at it. In hot journals it closes with the window, which
+     * one batch of each tenant would otherwise keep open. In the others it doesn't, since a quiet tenant's batch may be large too.
      *
      * @param journalCost what its journal would then have in the window
      */
     boolean hasRoomForLarge(WindowTurns.Journal journal, int journalCost) {
-        if (journalCost <= size.journalBytes() && largeCost < maxBytes) {
+        if (areAllBusy && journalCost <= size.journalBytes() && largeCost < maxBytes) {
             return true;
         }
-        if (largeCost >= size.bytes()) {
+        boolean hasRoom = largeCost < (areAllBusy ? size.bytes() : maxBytes);
+        if (!hasRoom) {
             size.onHeldBack();
         }
-        return largeTurns.mayTake(ANY_TENANT, journal, largeCost < size.bytes());
+        return largeTurns.mayTake(ANY_TENANT, journal, hasRoom);
     }
 
     public void take(String tenant, int cost) {

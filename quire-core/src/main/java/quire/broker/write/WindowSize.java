@@ -48,7 +48,7 @@ final class WindowSize {
         this.bytes = usualBytes;
     }
 
-    /** For large batches together. One tenant may have half as much. */
+    /** One tenant may have half as much. */
     int bytes() {
         return bytes;
     }

@@ -16,7 +16,7 @@ class InFlightWindowTest {
     private static final int AIM_OF_SLOW_DISK = 1_750_000;
 
     private final BackgroundBudget budget = new BackgroundBudget(() -> 0);
-    private final InFlightWindow window = new InFlightWindow(16 * MIB, budget.quietDelay());
+    private final InFlightWindow window = InFlightWindow.forQuietJournals(16 * MIB, budget.quietDelay());
 
     @Test
     void quietTenantsDoNotReserveRoomThatTheyDoNotUse() {
@@ -43,7 +43,7 @@ class InFlightWindowTest {
         for (; admitted < 100 && window.hasRoomForLarge(first, 8 * MIB); admitted++) {
             window.take("tenant" + admitted, MIB);
         }
-        assertThat(admitted).isEqualTo(4);
+        assertThat(admitted).isEqualTo(16);
         assertThat(window.hasRoomForLarge(second, 8 * MIB)).isFalse();
         assertThat(window.hasRoomFor("quiet")).isTrue();
 
@@ -58,24 +58,15 @@ class InFlightWindowTest {
     }
 
     @Test
-    void journalsThatHaveStalledLeaveOthersRoomForLargeBatchesUpToTheLimit() {
-        window.take("stalled", 8 * MIB);
-        assertThat(window.hasRoomForLarge(_ -> true, MIB)).isTrue();
-
-        window.take("stalled too", 8 * MIB);
-        assertThat(window.hasRoomForLarge(_ -> true, MIB)).isFalse();
-    }
-
-    @Test
-    void lateQuietWritesLeaveRoomForFewerLargeBatchesThanThereAreBusyTenantsOrJournals() {
+    void aQuietTenantsLargeBatchDoesNotWaitForAFloodThatIsHeldBack() {
         flood(10, _ -> 2);
         flood(15, _ -> 60);
 
-        window.take("first", MIB / 2);
+        window.take("flood", 8 * MIB);
 
-        assertThat(window.hasRoomForLarge(_ -> true, MIB / 8)).isFalse();
+        assertThat(window.hasRoomFor("flood")).isFalse();
         assertThat(window.hasRoomFor("quiet")).isTrue();
-        assertThat(budget.isOverloaded()).isTrue();
+        assertThat(window.hasRoomForLarge(_ -> true, MIB)).isTrue();
     }
 
     @Test

@@ -18,7 +18,7 @@ class WindowSizeTest {
     private static final IntToDoubleFunction NO_QUIET_WRITES = _ -> -1;
 
     private final BackgroundBudget budget = new BackgroundBudget(() -> 0);
-    private final InFlightWindow window = new InFlightWindow(16 * MIB, budget.quietDelay());
+    private final InFlightWindow window = InFlightWindow.forHotJournals(16 * MIB, budget.quietDelay());
     private final ArrayDeque<String> path = new ArrayDeque<>();
     private final Map<String, Integer> committed = new HashMap<>();
 
@@ -68,6 +68,26 @@ class WindowSizeTest {
         flood(50, List.of("hot"), 50 * MIB, _ -> 12);
 
         assertThat(committed.get("hot")).isGreaterThan(150 * MIB);
+    }
+
+    @Test
+    void journalsThatHaveStalledLeaveOthersRoomForLargeBatchesUpToTheLimit() {
+        window.take("stalled", 8 * MIB);
+        assertThat(window.hasRoomForLarge(_ -> true, MIB)).isTrue();
+
+        window.take("stalled too", 8 * MIB);
+        assertThat(window.hasRoomForLarge(_ -> true, MIB)).isFalse();
+    }
+
+    @Test
+    void lateQuietWritesLeaveRoomForFewerLargeBatchesThanThereAreTenantsOrJournals() {
+        flood(10, List.of("hot"), 50 * MIB, _ -> 2);
+        flood(15, List.of("hot"), 50 * MIB, _ -> 60);
+
+        window.take("first", MIB / 2);
+
+        assertThat(window.hasRoomForLarge(_ -> true, MIB / 8)).isFalse();
+        assertThat(budget.isOverloaded()).isTrue();
     }
 
     /** Returns what the window held last. The quiet writes' delay depends on that. */
