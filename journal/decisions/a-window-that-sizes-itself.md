@@ -1,6 +1,8 @@
 # A window that sizes itself
 <!-- index: Threads and CPU | how much one tenant may have uncommitted -->
 
+The learnt target was [replaced by a fixed aim](holding-hot-tenants-back.md).
+
 **Problem.** On separate machines, where commits took 30 to 60 ms, hot journals fell behind with the fixed 4 MiB window
 and needed 16 MiB. But a quiet tenant waits behind whatever a flood has in the window, so on a slow disk it should be small.
 

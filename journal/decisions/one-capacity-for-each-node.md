@@ -61,7 +61,37 @@ The new build has the data path's other changes too, so the shares are this deci
 - A node that slows in a nearly full cluster was first cut after about 20 s, and its partitions fell up to 25 s behind.
 - An earlier build cut nobody in a full cluster. A node with half its CPU then acknowledged five to eight times later than its peers for 40 s, with no relief. Hence the exception for a node that is far later and gets less done.
 
-## A lead on late demotions for broken links
+## When leaders hold tenants back
 
-A node that nobody could dial was once demoted 4.3 s after a new controller took over, against under 0.5 s in most strikes. That fits the 3.5 s for which a link that clients fill is excused. On starved cores we saw such a node
-report that its replies were queued, on a network with no limit, and its own unanswered probes supply the other half of that excuse. Eighteen further strikes didn't repeat the delay, and the rule is unchanged.
+Followers' queues no longer show that a cluster is full: in a real surge they were 8 to 38 ms. In the model, with such leaders, no threefold overload of 16 was seen as one.
+So each node reports that it is [holding tenants back](holding-hot-tenants-back.md). One slow node makes five leaders do that, so it takes six, and most of those that have no late follower.
+
+- **A real surge was seen as one within 2 s.** But a first version needed the same evidence to stay full, and lapsed in mid-surge. A node was then cut, though its delays were its peers', probably for having left an in-sync set. Twelve more cuts followed. Now most of those leaders are enough to stay full.
+- **A weak node was given more,** since it carried little and its queue was short. One that holds tenants back is no longer taken to have room.
+- **It is also less late than before,** so in a full cluster 1.75 times its peers' delay is enough, if it gets less done.
+- On thirty virtual machines, [eleven nodes were called saturated](../experiments/where-the-time-goes-on-separate-machines.md) in an overload. In a model of thirty whose speeds wander between 0.65 and 1.1, none is. That wasn't repeated on real ones, and the rules for demotion are unchanged.
+
+## Trials that move less
+
+A step of ten points is 60% more for a node at 17%, so it always failed. The node was then halved, and climbed again. A new controller began that afresh.
+These are the moves in the 300 s after a change of controller, with five stragglers among thirty nodes, for seeds 1 to 6:
+
+| | moves |
+|---|---|
+| Before | 39, 0, 77, 50, 76, 16 |
+| A node that has failed a trial gains a tenth of what it has | 20, 1, 0, 0, 1, 0 |
+| And if it is only just late, it goes back two such steps instead of being halved | 3, 1, 1, 3, 1, 6 |
+
+A demotion at first counted as such a failure, and one healed node then took over a minute to get its share back. A last step of under half the usual is now left out too.
+
+## Half the CPU, on real nodes
+
+The rig's busy loops each had a session of their own, and Linux shares cores by session. So the node was left perhaps a tenth: its ticks came a second apart, it wasn't demoted, and some quiet writes waited over 20 s.
+The rig now takes half, in short bursts. At 110,000 a second on six nodes of two cores, in one run of 40 s, hot partitions then lagged by 1 s at most, and the median second's quiet p99 was 83 ms.
+The node was cut after 16 s, and held 92% of a share 30 s after it had healed. Nearly every second missed the limit of 50 ms, since it still leads and follows quiet journals.
+
+## Late demotions for broken links
+
+A node that nobody could dial was once demoted 4.3 s after a new controller took over, against under 0.5 s in most strikes. That fits the 3.5 s for which a link that clients fill is excused.
+A logged run on starved cores, with no limit on the network, showed one node report a queue three times. Its client's round trips were 10 to 13 ms long, but no byte was undelivered in any sample: the client had only been late to acknowledge.
+A connection now shows a queue only while it holds bytes. The four strikes of that run never met the delay itself, so the link between the two is inferred.
