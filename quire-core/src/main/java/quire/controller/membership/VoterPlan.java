@@ -27,7 +27,7 @@ record VoterPlan(
         Set<Integer> spares) {
     private static final int FEWEST = 3;
 
-    /** @param spreads whether voters that are at work may be moved to other racks */
+    /** @param spreads whether voters that are at work may be moved to other racks or hosts */
     Optional<Set<Integer>> next(boolean spreads) {
         return replaceLost()
                 .or(this::shrink)
@@ -72,7 +72,7 @@ record VoterPlan(
         }
         return withoutLeastWanted(voters)
                 .flatMap(this::withBestSpare)
-                .filter(next -> crowding(next) < crowding(voters));
+                .filter(next -> byCrowding().compare(next, voters) < 0);
     }
 
     private Optional<Set<Integer>> withoutLeastWanted(Set<Integer> among) {
@@ -86,6 +86,7 @@ record VoterPlan(
                         .thenComparing(voter -> lost.contains(voter))
                         .thenComparing(voter -> !wish.chosen().contains(voter))
                         .thenComparingLong(voter -> sharing(voter, among, VoterPlan::shareRack))
+                        .thenComparingLong(voter -> sharing(voter, among, NodeInfo::sharesHostWith))
                         .thenComparing(Comparator.naturalOrder()));
     }
 
@@ -104,10 +105,14 @@ record VoterPlan(
                 });
     }
 
-    private long crowding(Set<Integer> nodes) {
-        return nodes.stream()
-                .mapToLong(node -> sharing(node, nodes, VoterPlan::shareRack))
-                .sum();
+    /** Racks come first, since a rack that is lost takes its hosts with it. */
+    private Comparator<Set<Integer>> byCrowding() {
+        return Comparator.<Set<Integer>>comparingLong(nodes -> crowding(nodes, VoterPlan::shareRack))
+                .thenComparingLong(nodes -> crowding(nodes, NodeInfo::sharesHostWith));
+    }
+
+    private long crowding(Set<Integer> nodes, BiPredicate<NodeInfo, NodeInfo> share) {
+        return nodes.stream().mapToLong(node -> sharing(node, nodes, share)).sum();
     }
 
     private long sharing(int id, Set<Integer> others, BiPredicate<NodeInfo, NodeInfo> share) {
