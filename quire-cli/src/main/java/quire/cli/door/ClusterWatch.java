@@ -91,12 +91,12 @@ final class ClusterWatch {
         }
     }
 
-    /** Watchers begin in different racks, or the loss of one could leave them all waiting for an answer. */
+    /** Watchers begin in different racks and hosts, or the loss of one could leave them all waiting for an answer. */
     static Address whomToAsk(List<DoorReport.Node> nodes, List<Address> seeds, int watcher, long failures) {
         var candidates = new ArrayList<Address>();
         nodes.stream()
                 .filter(node -> !node.fenced())
-                .sorted(Comparator.comparing(DoorReport.Node::rack))
+                .sorted(Comparator.comparing(DoorReport.Node::rack).thenComparing(DoorReport.Node::host))
                 .forEach(node -> candidates.add(node.address()));
         long place = (long) watcher * candidates.size() / WATCHERS + failures;
         candidates.addAll(seeds);

@@ -95,20 +95,23 @@ public record HaproxyConfig(Address base, @Nullable String source, boolean tls, 
         return text.toString();
     }
 
-    /** The next nodes in order, each in a further rack if there is one. */
+    /** The next nodes in order, each in a further rack if there is one, or else on a further host. */
     private static List<Node> standInsFor(Node node, List<Node> nodes) {
         var candidates = new ArrayList<>(nodes);
         Collections.rotate(candidates, -nodes.indexOf(node));
         candidates.removeFirst();
         var racks = new HashSet<>(List.of(node.rack()));
+        var hosts = new HashSet<>(List.of(node.host()));
         var chosen = new ArrayList<Node>();
         while (chosen.size() < STAND_INS && !candidates.isEmpty()) {
             Node next = candidates.stream()
                     .filter(each -> !racks.contains(each.rack()))
                     .findFirst()
+                    .or(() -> candidates.stream().filter(each -> !hosts.contains(each.host())).findFirst())
                     .orElse(candidates.getFirst());
             candidates.remove(next);
             racks.add(next.rack());
+            hosts.add(next.host());
             chosen.add(next);
         }
         return chosen;

@@ -1,6 +1,8 @@
 package quire.cli.operate;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,7 +56,7 @@ public final class HealthCommand implements Callable<Integer> {
                                         cluster.partitions()));
         cluster.problems().forEach(problem -> text.append("\n  - ").append(problem));
         long hosts = cluster.nodes().stream()
-                .map(node -> node.address().replaceFirst(":\\d+$", ""))
+                .map(HealthCommand::hostOf)
                 .distinct()
                 .count();
         boolean isLocal =
@@ -62,6 +64,10 @@ public final class HealthCommand implements Callable<Integer> {
         if (cluster.current() && hosts < JournalRow.COPIES && !isLocal) {
             text.append(
                     "\n  - warning: the nodes are on fewer than three hosts, so one host has several copies of each journal");
+        }
+        if (cluster.current() && hosts >= JournalRow.COPIES) {
+            hostOfMostControllers(cluster.nodes()).ifPresent(host -> text.append(
+                    "\n  - warning: most controllers are on " + host + ", so nothing could fail over without it. See `quire controller set`"));
         }
         for (ClusterReport.Node node : cluster.nodes()) {
             if (node.health() == NodeHealth.LIMITED) {
@@ -76,5 +82,14 @@ public final class HealthCommand implements Callable<Integer> {
         }
         PinnedLoad.warnings(cluster.nodes()).forEach(warning -> text.append("\n  - warning: " + warning));
         return text.toString();
+    }
+
+    private static Optional<String> hostOfMostControllers(List<ClusterReport.Node> nodes) {
+        List<String> hosts = nodes.stream().filter(ClusterReport.Node::controller).map(HealthCommand::hostOf).toList();
+        return hosts.stream().filter(host -> 2 * Collections.frequency(hosts, host) > hosts.size()).findFirst();
+    }
+
+    private static String hostOf(ClusterReport.Node node) {
+        return node.address().replaceFirst(":\\d+$", "");
     }
 }
