@@ -26,8 +26,12 @@ record ThreadPlan(int clientLoops, int hotLoops, Pace pace) {
         if (turnMicros < 0 && ownCores <= SCARCE_CORES) {
             turnMicros = SCARCE_TURN_MICROS;
         }
+        if (clientLoops == 0) {
+            // Further loops would find no core to run on, and would share each wake-up between fewer requests.
+            clientLoops = ownCores == 1 ? 1 : Math.clamp(seenCores / 2, 1, 4);
+        }
         return new ThreadPlan(
-                clientLoops > 0 ? clientLoops : Math.clamp(seenCores / 2, 1, 4),
+                clientLoops,
                 Math.clamp((ownCores + 1) / 4, 1, 4),
                 turnMicros < 0 ? new LoadPace(ownCores) : new Pace.Fixed(Duration.ofNanos(1000L * turnMicros)));
     }

@@ -26,6 +26,12 @@ class ThreadPlanTest {
     }
 
     @Test
+    void aNodeOnACrowdedMachineHasOneLoopForClients() {
+        assertThat(ThreadPlan.of(Settings.DEFAULTS, 32, 1).clientLoops()).isOne();
+        assertThat(ThreadPlan.of(Settings.DEFAULTS, 32, 10).clientLoops()).isEqualTo(4);
+    }
+
+    @Test
     void settingsComeFirst() {
         Settings chosen = Settings.DEFAULTS.with(Map.of("busy.turn.us", "0", "clients.threads", "9"));
 

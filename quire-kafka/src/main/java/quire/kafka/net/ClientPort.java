@@ -70,7 +70,6 @@ public final class ClientPort {
                 new MultiThreadIoEventLoopGroup(
                         config.loops().count(),
                         new ThreadPerTaskExecutor(new DefaultThreadFactory("kafka", true)),
-                        new LoopChooser(broker, Runtime.getRuntime().availableProcessors()),
                         Transport.BEST.io()) {
                     @Override
                     protected IoEventLoop newChild(Executor threads, IoHandlerFactory io, Object... unused) {

@@ -138,8 +138,8 @@ public final class Settings {
             0,
             0,
             64,
-            "The event loops that serve Kafka clients; 0 gives one for every two cores, and four at most. Where nodes"
-                    + " share a host with under two cores each, only one is used."));
+            "The event loops that serve Kafka clients; 0 gives one for every two cores, and four at most. A node"
+                    + " whose share of the machine is one core or less gets one."));
 
     public static final Setting<Integer> BUSY_TURN_US = define(
             Setting.integer(
