@@ -23,21 +23,18 @@ final class RateSearch {
         // Each probe gets a second chance: one hiccup spoils it, and would send the search into the wrong half for
         // good.
         LongPredicate passes = probe.or(probe);
-        long good = 0;
-        long bad = startRate;
+        long good = startRate;
+        while (!passes.test(good)) {
+            good /= 2;
+            if (good < LOWEST_RATE) {
+                return 0;
+            }
+        }
+        // Rates that failed before any had passed are tried again, since the nodes may have been cold then.
+        long bad = (long) Math.ceil(good * growth);
         while (passes.test(bad)) {
             good = bad;
             bad = (long) Math.ceil(bad * growth);
-        }
-        while (good == 0) {
-            if (bad / 2 < LOWEST_RATE) {
-                return 0;
-            }
-            if (passes.test(bad / 2)) {
-                good = bad / 2;
-            } else {
-                bad /= 2;
-            }
         }
         while (bad > good * PRECISION && bad > good + 1) {
             long middle = Math.round(Math.sqrt((double) good * bad));
