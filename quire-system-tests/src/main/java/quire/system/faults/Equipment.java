@@ -14,7 +14,8 @@ enum Equipment {
     OWN_DISKS("root, loop devices and mkfs.ext4, to give each node a file system"),
     FLUSH_HOOK("Linux and a C compiler, to hook the nodes' flushes"),
     LIBRDKAFKA("Python's confluent-kafka, which bin/install-clients installs"),
-    BUCKET("--bucket");
+    BUCKET("--bucket"),
+    MACHINES("--nodes-per-machine");
 
     final String requirement;
 

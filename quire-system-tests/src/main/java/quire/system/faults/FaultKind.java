@@ -3,6 +3,7 @@ package quire.system.faults;
 import static quire.system.faults.Equipment.BUCKET;
 import static quire.system.faults.Equipment.FLUSH_HOOK;
 import static quire.system.faults.Equipment.LIBRDKAFKA;
+import static quire.system.faults.Equipment.MACHINES;
 import static quire.system.faults.Equipment.NETWORK;
 import static quire.system.faults.Equipment.OWN_DISKS;
 
@@ -81,7 +82,9 @@ enum FaultKind {
     BUCKET_GARBLES(Limit.SINGLE, BucketFaults.of(TestBucket.Fault.GARBLING_ALL), BUCKET),
     KILL_WHILE_BUCKET_HANGS(Limit.SINGLE, BucketFaults.during(TestBucket.Fault.HANGING, ProcessFaults::kill), BUCKET),
     EMPTY_DISK_WHILE_BUCKET_IS_DOWN(
-            Limit.SINGLE, BucketFaults.during(TestBucket.Fault.DOWN, DiskFaults::emptyDisk), BUCKET);
+            Limit.SINGLE, BucketFaults.during(TestBucket.Fault.DOWN, DiskFaults::emptyDisk), BUCKET),
+
+    MACHINE_LOST(Limit.SINGLE, MachineLoss::strike, MACHINES);
 
     /** Which limit applies: 10 s from the fault's start, or 60 s from its end. */
     enum Limit {

@@ -70,6 +70,12 @@ public final class FaultsCommand implements Callable<Integer> {
                     "Start with three controllers, and let other nodes take the place of absent ones, as by default.")
     boolean replacesControllers;
 
+    @Option(
+            names = "--nodes-per-machine",
+            description = "Give so many nodes one address, and add the loss of a machine. It rules out the network's faults, and needs"
+                    + " --replace-controllers and three machines.")
+    int nodesPerMachine = 1;
+
     @Option(names = "--heap", description = "Each node's heap.")
     String heap = "512m";
 
@@ -94,6 +100,10 @@ public final class FaultsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (nodesPerMachine > 1 && !(replacesControllers && nodes > 2 * nodesPerMachine)) {
+            throw new CommandLine.ParameterException(
+                    spec.commandLine(), "--nodes-per-machine needs --replace-controllers, and nodes for three machines");
+        }
         Path home = home();
         return launched ? campaign(home) : launch(home);
     }
@@ -180,6 +190,10 @@ public final class FaultsCommand implements Callable<Integer> {
         if (bucket) {
             available.add(Equipment.BUCKET);
         }
+        if (nodesPerMachine > 1) {
+            available.add(Equipment.MACHINES);
+            available.remove(Equipment.NETWORK);
+        }
         List<FaultKind> possible = new ArrayList<>();
         for (FaultKind kind : kinds) {
             if (kind.strikesAMove() && workload.noMoves) {
@@ -213,6 +227,9 @@ public final class FaultsCommand implements Callable<Integer> {
         Path file = home.resolve("history.jsonl");
         try (var testbed = new Testbed(cluster, home, needed);
                 var history = new History(file)) {
+            if (nodesPerMachine > 1) {
+                testbed.shareMachines(nodesPerMachine);
+            }
             testbed.start();
             try (var _ = new CpuWatch(cluster, history);
                     var recorder = new Recorder(cluster.bootstrap(), workload, history)) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.system.NodeProcess;
 import quire.system.Placement;
@@ -32,6 +33,7 @@ final class Testbed implements AutoCloseable {
     private final @Nullable TestBucket bucket;
     private final boolean ownDisks;
     private final List<PortBlock> ports = new ArrayList<>();
+    private IntFunction<String> hosts = _ -> "127.0.0.1";
 
     Testbed(TestCluster cluster, Path directory, Set<Equipment> equipment) throws IOException {
         this.directory = Files.createDirectories(directory.resolve(FOLDER));
@@ -51,6 +53,11 @@ final class Testbed implements AutoCloseable {
         if (network != null) {
             cluster.set("auth", "none");
         }
+    }
+
+    /** Nodes with consecutive ids then share a loopback address. Not with {@link Equipment#NETWORK}, which gives each its own. */
+    void shareMachines(int nodesPerMachine) {
+        hosts = node -> "127.0.0." + Math.ceilDiv(node, nodesPerMachine);
     }
 
     void start() {
@@ -100,6 +107,6 @@ final class Testbed implements AutoCloseable {
             return new Placement(TestNetwork.host(node), TestNetwork.PORT, disk.resolve("data"), wrapper);
         }
         ports.add(PortBlock.reserve());
-        return new Placement("127.0.0.1", ports.getLast().first(), disk.resolve("data"), wrapper);
+        return new Placement(hosts.apply(node), ports.getLast().first(), disk.resolve("data"), wrapper);
     }
 }

@@ -82,7 +82,7 @@ class FaultTest {
     void everyKindOfFaultIsInSomeCase() {
         assertThat(Stream.concat(
                         Stream.of(Case.values()).flatMap(each -> each.kinds.stream()),
-                        Stream.concat(AT_THE_CONTROLLER.stream(), BY_HAND.stream())))
+                        Stream.of(AT_THE_CONTROLLER, BY_HAND, List.of(MACHINE_LOST)).flatMap(List::stream)))
                 .containsExactlyInAnyOrder(FaultKind.values());
     }
 
@@ -106,6 +106,15 @@ class FaultTest {
     @Execution(ExecutionMode.CONCURRENT)
     void promisesHoldThroughALateRefusalAndACutOfTheControllersPeerPort() throws IOException {
         assertPromisesHold(AT_THE_CONTROLLER, "--seed", "1", "--aims", "CONTROLLER");
+    }
+
+    @Test
+    @Tag("cores:6")
+    @Execution(ExecutionMode.CONCURRENT)
+    void promisesHoldThroughTheLossOfTheActiveControllersMachine() throws IOException {
+        String machines = "--nodes 6 --nodes-per-machine 2 --replace-controllers --aims CONTROLLER";
+        String load = "--partitions 30 --hot-rate 100 --no-moves --seed 1";
+        assertCampaignPasses(List.of(MACHINE_LOST), List.of((machines + " " + load).split(" ")));
     }
 
     /** This seed begins with a minute's pause of the controllers' leader, whose place the fourth node must take. */
@@ -157,7 +166,7 @@ class FaultTest {
 
     private static void assumePossible(List<FaultKind> kinds) {
         Set<Equipment> available = Equipment.available(Sandbox.isPermitted());
-        available.add(Equipment.BUCKET);
+        available.addAll(Set.of(Equipment.BUCKET, Equipment.MACHINES));
         for (FaultKind kind : kinds) {
             Optional<String> obstacle = kind.obstacle(available, NODES);
             obstacle.ifPresent(why -> System.err.println("Skipping " + kinds + ": " + why));
