@@ -78,6 +78,8 @@ class LocalClusterTest {
     @Test
     void upChangesNoSettingBehindTheBackOfRunningNodesAfterARestartThatGaveUp() {
         cluster("up", "--port", "" + layout.port()).checked();
+        // Its journals then can't spare another node, so the restart gives up however quickly nodes start.
+        quire("", "topic", "create", "orders").checked();
         quire("", "maintenance", "enable", "3", "--wait").checked();
         assertThat(cluster("restart", "--timeout", "1", "--set", "rebuild.grace.seconds=5")
                         .exitCode())
