@@ -101,6 +101,15 @@ class LocalFrontDoorTest {
     }
 
     @Test
+    void withoutRacksTheyAreOnOtherHosts() {
+        List<DoorReport.Node> nodes = IntStream.range(0, 9)
+                .mapToObj(id -> new DoorReport.Node(id, "host" + id / 3, 9092 + id % 3 * 4, "", false))
+                .toList();
+
+        assertThat(PRODUCTION.text(nodes)).containsPattern("server own host0:9092.*\n  server node3 .*\n  server node6 ");
+    }
+
+    @Test
     void aNewNodeCostsNoClientItsConnectionAndAFrozenOneStillDoes(@TempDir Path dir) throws IOException {
         try (PortBlock ports = PortBlock.reserve()) {
             String where = "--dir=" + dir;
