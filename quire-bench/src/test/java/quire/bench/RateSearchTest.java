@@ -47,7 +47,11 @@ class RateSearchTest {
         List<Long> tried = new ArrayList<>();
         List<Long> held = new ArrayList<>();
 
-        RateSearch.find(40_000, 1.2, rate -> tried.add(rate) && tried.size() > 6 && rate <= 73_000, rate -> held.add(rate) && rate <= 73_000);
+        RateSearch.find(
+                40_000,
+                1.2,
+                rate -> tried.add(rate) && tried.size() > 6 && rate <= 73_000,
+                rate -> held.add(rate) && rate <= 73_000);
 
         assertThat(held.getFirst()).isBetween(67_000L, 73_000L);
     }

@@ -107,7 +107,9 @@ public record HaproxyConfig(Address base, @Nullable String source, boolean tls, 
             Node next = candidates.stream()
                     .filter(each -> !racks.contains(each.rack()))
                     .findFirst()
-                    .or(() -> candidates.stream().filter(each -> !hosts.contains(each.host())).findFirst())
+                    .or(() -> candidates.stream()
+                            .filter(each -> !hosts.contains(each.host()))
+                            .findFirst())
                     .orElse(candidates.getFirst());
             candidates.remove(next);
             racks.add(next.rack());

@@ -55,10 +55,8 @@ public final class HealthCommand implements Callable<Integer> {
                                         cluster.topics(),
                                         cluster.partitions()));
         cluster.problems().forEach(problem -> text.append("\n  - ").append(problem));
-        long hosts = cluster.nodes().stream()
-                .map(HealthCommand::hostOf)
-                .distinct()
-                .count();
+        long hosts =
+                cluster.nodes().stream().map(HealthCommand::hostOf).distinct().count();
         boolean isLocal =
                 cluster.nodes().stream().allMatch(node -> node.address().matches("(127\\.|localhost:).*"));
         if (cluster.current() && hosts < JournalRow.COPIES && !isLocal) {
@@ -66,8 +64,9 @@ public final class HealthCommand implements Callable<Integer> {
                     "\n  - warning: the nodes are on fewer than three hosts, so one host has several copies of each journal");
         }
         if (cluster.current() && hosts >= JournalRow.COPIES) {
-            hostOfMostControllers(cluster.nodes()).ifPresent(host -> text.append(
-                    "\n  - warning: most controllers are on " + host + ", so nothing could fail over without it. See `quire controller set`"));
+            hostOfMostControllers(cluster.nodes())
+                    .ifPresent(host -> text.append("\n  - warning: most controllers are on " + host
+                            + ", so nothing could fail over without it. See `quire controller set`"));
         }
         for (ClusterReport.Node node : cluster.nodes()) {
             if (node.health() == NodeHealth.LIMITED) {
@@ -85,8 +84,13 @@ public final class HealthCommand implements Callable<Integer> {
     }
 
     private static Optional<String> hostOfMostControllers(List<ClusterReport.Node> nodes) {
-        List<String> hosts = nodes.stream().filter(ClusterReport.Node::controller).map(HealthCommand::hostOf).toList();
-        return hosts.stream().filter(host -> 2 * Collections.frequency(hosts, host) > hosts.size()).findFirst();
+        List<String> hosts = nodes.stream()
+                .filter(ClusterReport.Node::controller)
+                .map(HealthCommand::hostOf)
+                .toList();
+        return hosts.stream()
+                .filter(host -> 2 * Collections.frequency(hosts, host) > hosts.size())
+                .findFirst();
     }
 
     private static String hostOf(ClusterReport.Node node) {

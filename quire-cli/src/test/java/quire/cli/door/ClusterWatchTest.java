@@ -30,7 +30,8 @@ class ClusterWatchTest {
                 .toList();
 
         assertThat(IntStream.range(0, 3)
-                        .mapToObj(watcher -> ClusterWatch.whomToAsk(nodes, List.of(), watcher, 0).host()))
+                        .mapToObj(watcher -> ClusterWatch.whomToAsk(nodes, List.of(), watcher, 0)
+                                .host()))
                 .containsExactlyInAnyOrder("host0", "host1", "host2");
     }
 }

@@ -22,9 +22,20 @@ class HealthCommandTest {
     /** Of three hosts with two nodes each. */
     private static String verdictWithControllers(Set<Integer> controllers) {
         List<ClusterReport.Node> nodes = IntStream.rangeClosed(1, 6)
-                .mapToObj(id -> new ClusterReport.Node(id, "host" + (id + 1) / 2 + ":" + (9000 + 4 * id), "",
-                        ClusterReport.NodeState.READY, NodeHealth.HEALTHY, NodeCondition.HEALTHY, 100, NodeInfo.Duty.NORMAL,
-                        controllers.contains(id), 0, 0, 0, null))
+                .mapToObj(id -> new ClusterReport.Node(
+                        id,
+                        "host" + (id + 1) / 2 + ":" + (9000 + 4 * id),
+                        "",
+                        ClusterReport.NodeState.READY,
+                        NodeHealth.HEALTHY,
+                        NodeCondition.HEALTHY,
+                        100,
+                        NodeInfo.Duty.NORMAL,
+                        controllers.contains(id),
+                        0,
+                        0,
+                        0,
+                        null))
                 .toList();
         return HealthCommand.verdict(
                 new ClusterReport(ClusterReport.Health.HEALTHY, List.of(), 1, 1, true, 1, 0, 0, nodes, List.of()));

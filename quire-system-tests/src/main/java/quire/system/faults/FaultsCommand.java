@@ -72,8 +72,9 @@ public final class FaultsCommand implements Callable<Integer> {
 
     @Option(
             names = "--nodes-per-machine",
-            description = "Give so many nodes one address, and add the loss of a machine. It rules out the network's faults, and needs"
-                    + " --replace-controllers and three machines.")
+            description =
+                    "Give so many nodes one address, and add the loss of a machine. It rules out the network's faults, and needs"
+                            + " --replace-controllers and three machines.")
     int nodesPerMachine = 1;
 
     @Option(names = "--heap", description = "Each node's heap.")
@@ -102,7 +103,8 @@ public final class FaultsCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         if (nodesPerMachine > 1 && !(replacesControllers && nodes > 2 * nodesPerMachine)) {
             throw new CommandLine.ParameterException(
-                    spec.commandLine(), "--nodes-per-machine needs --replace-controllers, and nodes for three machines");
+                    spec.commandLine(),
+                    "--nodes-per-machine needs --replace-controllers, and nodes for three machines");
         }
         Path home = home();
         return launched ? campaign(home) : launch(home);

@@ -37,6 +37,7 @@ final class MachineLoss {
                 .map(QuorumInfo.ReplicaState::replicaId)
                 .map(id -> cluster.node(id).host())
                 .toList();
-        return hosts.stream().allMatch(host -> 2 * hosts.stream().filter(host::equals).count() < hosts.size());
+        return hosts.stream()
+                .allMatch(host -> 2 * hosts.stream().filter(host::equals).count() < hosts.size());
     }
 }

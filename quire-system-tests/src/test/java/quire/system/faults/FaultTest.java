@@ -82,7 +82,8 @@ class FaultTest {
     void everyKindOfFaultIsInSomeCase() {
         assertThat(Stream.concat(
                         Stream.of(Case.values()).flatMap(each -> each.kinds.stream()),
-                        Stream.of(AT_THE_CONTROLLER, BY_HAND, List.of(MACHINE_LOST)).flatMap(List::stream)))
+                        Stream.of(AT_THE_CONTROLLER, BY_HAND, List.of(MACHINE_LOST))
+                                .flatMap(List::stream)))
                 .containsExactlyInAnyOrder(FaultKind.values());
     }
 

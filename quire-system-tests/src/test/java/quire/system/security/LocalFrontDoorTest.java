@@ -106,7 +106,8 @@ class LocalFrontDoorTest {
                 .mapToObj(id -> new DoorReport.Node(id, "host" + id / 3, 9092 + id % 3 * 4, "", false))
                 .toList();
 
-        assertThat(PRODUCTION.text(nodes)).containsPattern("server own host0:9092.*\n  server node3 .*\n  server node6 ");
+        assertThat(PRODUCTION.text(nodes))
+                .containsPattern("server own host0:9092.*\n  server node3 .*\n  server node6 ");
     }
 
     @Test
