@@ -92,13 +92,14 @@ class Peak:
         # So that what a step adds doesn't slow the generator that measures.
         self.load_cores, self.spare_cores = rest[: -(len(rest) * 2 // 5) or None], rest[-(len(rest) * 2 // 5) :]
         flags = f"-XX:ActiveProcessorCount={max(2, options.node_cores)} -Xms{options.heap} -Xmx{options.heap} -XX:+AlwaysPreTouch"
+        disk = options.on_disk and stack.enter_context(tempfile.TemporaryDirectory(dir=options.on_disk))
         self.cluster = cluster = stack.enter_context(Machines(options, self.cores_by_node, flags, secure=True))
         cluster.racks = ZONES
         if any(name == "slow-disk" for name, *_ in options.steps):
             cluster.environment["LD_PRELOAD"] = f"{hook_library()} {cluster.environment.get('LD_PRELOAD', '')}"
         cluster.prepare(options.tenants, options.hot_tenants)
-        if options.on_disk:
-            cluster.keep_on_disk(options.nodes, stack.enter_context(tempfile.TemporaryDirectory(dir=options.on_disk)))
+        if disk:
+            cluster.keep_on_disk(options.nodes, disk)
         self.bucket_port = cluster.port(options.nodes + 1)
         self.door_port = self.bucket_port + 1
         if options.bucket:
@@ -163,9 +164,10 @@ class Peak:
         while time.monotonic() < began + self.options.patience:
             time.sleep(1)
             survey = self.survey()
-            is_whole = all(row["report"] for row in survey["nodes"]) and all(
-                len(row["inSync"]) == ZONES and row["leader"] == row["replicas"][0] for row in survey["journals"]
-            )
+            short = [row["id"] for row in survey["journals"] if len(row["inSync"]) < ZONES]
+            away = [row["id"] for row in survey["journals"] if row["leader"] != row["replicas"][0]]
+            print(f"short of copies: {short}; led by a stand-in: {away}", file=sys.stderr, flush=True)
+            is_whole = all(row["report"] for row in survey["nodes"]) and not short and not away
             home = (home or round(time.monotonic() - began)) if is_whole else None
             last = self.since(began)[-CALM_SECONDS:]
             if home and len(last) == CALM_SECONDS and sum(map(self.is_good, last)) >= CALM_SECONDS - 1:
