@@ -47,6 +47,9 @@ public final class CopySource {
     private final int replyBytes;
     private int chaseTicksLeft;
 
+    /** A node copies a few journals at a time. Those that wait for their turn grow too, and it must outrun them all. */
+    private boolean hasLaggard;
+
     public CopySource(
             LocalJournal journal,
             ReplicationContext node,
@@ -92,13 +95,14 @@ public final class CopySource {
     }
 
     public void onApplied(Entry entry) {
-        if (chaseTicksLeft > 0) {
+        if (chaseTicksLeft > 0 || hasLaggard) {
             background.noteGrowth(Work.COPY, entry.payload().sizeBytes());
         }
     }
 
     public void tick() {
         chaseTicksLeft = Math.max(0, chaseTicksLeft - 1);
+        hasLaggard = journal.replicaSet().isSourceForALaggard();
     }
 
     /**

@@ -42,6 +42,14 @@ public record ReplicaSetView(Member self, JournalRow row, Topology topology) {
                 .toList();
     }
 
+    /** Whether a running replica is outside the in-sync set, and would find this one among the best {@link #copySources}. */
+    public boolean isSourceForALaggard() {
+        return row.inSync().size() < row.replicas().size()
+                && row.inSync().contains(self)
+                && row.leader() != self.node()
+                && !inSync().containsAll(copySources());
+    }
+
     private List<Integer> inSync() {
         return topology.inSyncNodes(row);
     }

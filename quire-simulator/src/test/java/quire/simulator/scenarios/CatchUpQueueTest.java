@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +8,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import quire.broker.BrokerStatus;
+import quire.model.budget.BackgroundBudget;
+import quire.model.budget.Work;
+import quire.spi.BudgetService;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
@@ -41,5 +45,33 @@ class CatchUpQueueTest {
         cluster.healAndSettle();
         partitions.forEach(
                 partition -> assertThat(partition.consumeAllFrom(returning)).hasSize(410));
+    }
+
+    @Test
+    void sourcesMayOutrunTheJournalsThatWaitForTheirTurnToo() {
+        List<SimulatedPartition> partitions = cluster.createTopic("orders", 4, Map.of());
+        SimulatedNode returning = partitions.getFirst().leader();
+        returning.kill();
+        for (SimulatedPartition partition : partitions) {
+            partition.awaitLeaderOtherThan(returning);
+            partition.fill(1000);
+        }
+        returning.start();
+        cluster.runFor(ofSeconds(2));
+
+        for (SimulatedPartition partition : partitions) {
+            SimulatedNode source = partition.followers().stream()
+                    .filter(node -> node != returning)
+                    .findFirst()
+                    .orElseThrow();
+            BackgroundBudget budget = source.broker().service(BudgetService.class).budget();
+            long before = budget.bytesPerSecond(Work.COPY);
+            partition.fill(100);
+            cluster.runFor(ofMillis(100));
+
+            assertThat(returning.statusOf(partition).role()).isEqualTo(BrokerStatus.Role.COPYING);
+            assertThat(budget.bytesPerSecond(Work.COPY)).isGreaterThan(before);
+            cluster.runFor(ofSeconds(1));
+        }
     }
 }
