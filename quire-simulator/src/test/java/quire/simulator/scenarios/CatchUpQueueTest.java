@@ -10,10 +10,10 @@ import org.junit.jupiter.api.Test;
 import quire.broker.BrokerStatus;
 import quire.model.budget.BackgroundBudget;
 import quire.model.budget.Work;
-import quire.spi.BudgetService;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
+import quire.spi.BudgetService;
 
 /** A node copies three journals at a time, and here it is behind on four. */
 class CatchUpQueueTest {
@@ -64,7 +64,8 @@ class CatchUpQueueTest {
                     .filter(node -> node != returning)
                     .findFirst()
                     .orElseThrow();
-            BackgroundBudget budget = source.broker().service(BudgetService.class).budget();
+            BackgroundBudget budget =
+                    source.broker().service(BudgetService.class).budget();
             long before = budget.bytesPerSecond(Work.COPY);
             partition.fill(100);
             cluster.runFor(ofMillis(100));
