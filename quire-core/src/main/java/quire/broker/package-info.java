@@ -14,6 +14,7 @@
  * history   link                             earlier pieces; sending to other nodes
  * status   load                              counters, events and readiness; partitions' rates
  * replica   capacity   scheduling            a journal's state and log; stored bytes; queues
+ * recovery                                   sets aside what an accepted loss gives up
  * </pre>
  */
 package quire.broker;
