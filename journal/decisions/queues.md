@@ -45,3 +45,18 @@ The equal cost for each message is the evidence that idle queues are free. The c
 Kafka's assignor gives a partition to one worker unless there are more workers than partitions. A recorded check saw partitions wait 45 s for a worker that had been killed.
 `QueueAssignor` gives each at least two. Giving every partition to every worker would survive any deaths, but 1,000 workers on 1,000 partitions would need a million places in sessions.
 Ending a member's session when its connection closes would not cover a frozen machine. Neither was built.
+
+## The rules in 0.4.0
+
+A queue is a row in its partition's own journal (`feature.queues.state.Queues`). So an acknowledgement is one commit, shares its flush with
+everything else on the node, and fails over with the messages. The row has the offset up to which messages have been examined, and the
+unfinished ranges below it. Parked messages, and many that are dying or keep failing, are compressed into bundles, and taken out a few at a time (`BundleLine`).
+An idle queue is only that row. Locks are in the leader's memory (`Deliveries`). Just before a seal or a handover, it commits each as a range that is due when the lock ends.
+If the same node goes on with the partition, it turns those back into locks (`LocalMoves`). Before a last delivery, the leader may ask the other leaders to leave its worker alone (`WorkerIsolation`).
+
+1. Kafka's coordinator library assigns partitions, once their leaders have committed the group's start (`ShareGroupTurn`).
+   The group first enrols in the topic's first partition, which records how many partitions there are (`QueueStarts`). So a start or a reset also needs that partition's leader.
+2. A ShareFetch gives the engine its acknowledgements and a claim. The engine locks offsets without reading them (`ActiveQueue`).
+3. The front end reads those offsets as Fetch would, gives back what doesn't fit, and reports those that hold no message (`LoanReader`).
+   A large batch is cut down to the worker's own messages.
+4. The reply leaves once the acknowledgements have committed and the node is shown to lead. Only then do its locks start to run out.

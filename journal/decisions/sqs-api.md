@@ -32,3 +32,13 @@ The HTTP has no pipelining and no chunked requests, which no SDK sends. With `au
 The first simulated schedules found no bug in SQS's code, but [one in catching up](../bugs/replication/a-cleaned-copy-whose-id-was-taken-again.md).
 
 [The results](../../docs/performance/results.md#sqss-api) compare it with ElasticMQ.
+
+## Later checks
+
+Each is one run on shared cores.
+
+| check | result |
+|---|---|
+| Long polls on 30,000 empty queues (`benchmarks/sqs quire --case "--idle --queues 30000 --warmup 60 --seconds 40"`), by CPU time | 0.19, 0.18 and 0.18 cores on the three nodes |
+| Simulated seeds 30000001 to 30000150, of which 45 had all features at once | None failed |
+| `bin/faults --sqs --together --bucket`, four nodes, seed 1: nine faults, 2,059 confirmed sends beside 84,320 writes | Every promise held |

@@ -47,3 +47,9 @@ giving up a letter, which DeleteRecords does. Until an upgrade is finalised, onl
 took the whole overdraft, while the first still held retention back. That is probably also why the first patch made room in only two runs of three.
 
 **Fix.** Only a try that begins with the queue's first dying message may overdraw. `DyingMessagesTest.lettersPassAnObstacleOnlyInTheirOrder` fails without it.
+
+## The rules in 0.4.0
+
+Dying messages hold up no deliveries, but retention stops at the first of them. Once it waits for a letter, that letter may take its tenant up to twice its `stored-bytes`, so that retention can make room again.
+Such a letter also passes a suspension. On full disks, a tenant's letters may take about a third of [the room that is left](../../../docs/internals/storage.md#a-filling-disk), and go on whenever retention has freed more than they took.
+To give up on letters, unset the group's dead-letter topic, or delete their messages with DeleteRecords.

@@ -25,3 +25,11 @@ Only the chosen one was built.
 compaction has noted as unattended, since any update undoes that note. The rest is reported as `unexamined`, and `waiting` is then shown as an upper bound.
 
 **Tests.** `QueueFiguresTest` and `QueueCommandsTest`.
+
+## The rules in 0.4.0
+
+Delayed messages take no memory. They are summed up in at most 64 stretches of offsets, and each stretch is read again, against the tenant's
+`bytes-out`, when part of it is due. Equal delays need few such reads. A great many scattered ones come late by as long as it takes to read them all.
+
+A queue without workers reads nothing until somebody asks for its figures, as the console and `/metrics` do. It then reads what is new or has fallen due, once. Reading stops when 1,024 messages are ready,
+or one if the tenant's [room](../../../docs/use/queues.md#limits-and-rights) is short, and doesn't begin in a compacted topic whose group has no worker. The rest count as waiting, and also as `unexamined` in JSON and in `quire_queue_unexamined_messages`.

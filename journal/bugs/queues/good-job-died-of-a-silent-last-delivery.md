@@ -46,3 +46,21 @@ An idle worker that crashes or stops polling at that instant, and a limit of 1, 
 Three kinds of message, from cluster version 2.
 
 **Tests.** `LastDeliveryTest`, and `QueuesTest.jobOutlivesWorkersThatClose…` with Java's client.
+
+## The rules in 0.4.0
+
+From its fifth delivery on, a message comes alone in its node's reply, at a slightly random time. So one that kills its workers takes no other with it.
+A last delivery comes alone too, unless it is also the first.
+
+A node can't see what a client does with a reply. One poll can return several nodes' replies, and a worker that closes may leave one unread. So **silence**, which is a lock that runs out or a
+worker that goes away, kills a message only if its worker had just asked, and had nothing else from any node:
+
+- After silence, a last delivery waits for a worker that holds nothing. No node gives that worker more until it has answered, or has asked in vain for 30 s.
+- After a release, a last delivery goes out at once. If it ends in silence it isn't counted, and is made again in that way.
+
+An idle worker may close just as that reply arrives. So a message whose workers close properly gets up to three deliveries beyond its limit, each made in that way.
+An idle worker that crashes or stops polling at that moment still looks like one that the message has ended, and with a limit of 1 any silence counts.
+So a dead letter or a parked message may be one that no application has seen.
+
+Each partition is given to at least two workers, so one that dies without leaving holds up nothing. It stays in its group for
+`share.session.timeout.ms`, and each change of the group's coordinator starts that time again. A partition waits that long only if all its workers die together.
