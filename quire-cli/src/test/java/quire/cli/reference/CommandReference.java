@@ -16,7 +16,8 @@ final class CommandReference {
     private final List<OptionSpec> common;
 
     private CommandReference(CommandLine root) {
-        CommandLine typical = root.getSubcommands().get("topic").getSubcommands().get("list");
+        CommandLine typical =
+                root.getSubcommands().get("topic").getSubcommands().get("list");
         common = COMMON_OPTIONS.stream()
                 .map(typical.getCommandSpec()::findOption)
                 .toList();
@@ -28,7 +29,8 @@ final class CommandReference {
                 ```
                 %s
                 ```
-                """.formatted(typical.getHelp().optionListExcludingGroups(common).stripTrailing()));
+                """.formatted(
+                        typical.getHelp().optionListExcludingGroups(common).stripTrailing()));
     }
 
     static String markdown() {
@@ -51,7 +53,9 @@ final class CommandReference {
                 .filter(not(this::isCommon))
                 .filter(option -> !option.hidden() && option.group() == null)
                 .toList();
-        sections.put(UsageMessageSpec.SECTION_KEY_OPTION_LIST, help -> help.optionListExcludingGroups(own) + help.optionListGroupSections());
+        sections.put(
+                UsageMessageSpec.SECTION_KEY_OPTION_LIST,
+                help -> help.optionListExcludingGroups(own) + help.optionListGroupSections());
         if (command.getParent() != null) {
             // Each of them follows under its own heading.
             sections.remove(UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING);
