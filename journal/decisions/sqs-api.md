@@ -42,3 +42,4 @@ Each is one run on shared cores.
 | Long polls on 30,000 empty queues (`benchmarks/sqs quire --case "--idle --queues 30000 --warmup 60 --seconds 40"`), by CPU time | 0.19, 0.18 and 0.18 cores on the three nodes |
 | Simulated seeds 30000001 to 30000150, of which 45 had all features at once | None failed |
 | `bin/faults --sqs --together --bucket`, four nodes, seed 1: nine faults, 2,059 confirmed sends beside 84,320 writes | Every promise held |
+| The same with `--racks` and nine other faults, seed 2, while the nodes waited twelve times as long for a CPU as they ran | Nothing was lost or wrong, but **`WRITES_RESUME` broke:** writes stalled for up to 24 s, and for 12 s before the first fault |

@@ -1,5 +1,6 @@
 package quire.cli.reference;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
 import java.util.List;
@@ -16,8 +17,8 @@ final class CommandReference {
     private final List<OptionSpec> common;
 
     private CommandReference(CommandLine root) {
-        CommandLine typical =
-                root.getSubcommands().get("topic").getSubcommands().get("list");
+        CommandLine topic = requireNonNull(root.getSubcommands().get("topic"));
+        CommandLine typical = requireNonNull(topic.getSubcommands().get("list"));
         common = COMMON_OPTIONS.stream()
                 .map(typical.getCommandSpec()::findOption)
                 .toList();
