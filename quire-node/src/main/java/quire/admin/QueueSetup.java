@@ -1,5 +1,8 @@
 package quire.admin;
 
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,13 +57,14 @@ public record QueueSetup(Admin admin, ClientFactory clients, String group) {
         requireApart(deadLetterTopic, List.of(topic));
         validate(settings, List.of());
 
-        int count = ensureTopic(topic, partitions);
-        if (partitions != null && partitions != count) {
-            throw new ApiException(
-                    ApiException.CONFLICT,
-                    "topic %s exists with %d partitions, and not %d".formatted(topic, count, partitions));
+        Predicate<String> exists = clients.visibleTopics(admin);
+        if (partitions != null && exists.test(topic) && partitions != partitionsOf(topic)) {
+            throw new ApiException(ApiException.CONFLICT, "topic " + topic + " exists, with another count of partitions");
         }
-        apply(settings, List.of());
+        createMissing(exists, new NewTopic(topic, Optional.ofNullable(partitions), Optional.empty()), lettersTopic(deadLetterTopic));
+        configure(settings, List.of(), false);
+
+        int count = partitionsOf(topic);
         List<TopicPartition> all = IntStream.range(0, count)
                 .mapToObj(index -> new TopicPartition(topic, index))
                 .toList();
@@ -80,7 +84,10 @@ public record QueueSetup(Admin admin, ClientFactory clients, String group) {
                 set.getOrDefault(QueueSettings.DEAD_LETTER_TOPIC, ""),
                 queue.partitions().stream().map(QueueReport.OfPartition::topic).toList());
         validate(set, unset);
-        apply(set, unset);
+        if (set.get(QueueSettings.DEAD_LETTER_TOPIC) instanceof String topic) {
+            createMissing(clients.visibleTopics(admin), lettersTopic(topic));
+        }
+        configure(set, unset, false);
     }
 
     /** Starting a group that has begun would deliver its finished jobs again. */
@@ -114,13 +121,6 @@ public record QueueSetup(Admin admin, ClientFactory clients, String group) {
         configure(others, unset, true);
     }
 
-    private void apply(Map<String, String> set, Collection<String> unset) throws InterruptedException {
-        if (set.get(QueueSettings.DEAD_LETTER_TOPIC) instanceof String topic && !topic.isEmpty()) {
-            ensureTopic(topic, 1);
-        }
-        configure(set, unset, false);
-    }
-
     private void configure(Map<String, String> set, Collection<String> unset, boolean validateOnly)
             throws InterruptedException {
         Answers.await(admin.incrementalAlterConfigs(
@@ -129,27 +129,20 @@ public record QueueSetup(Admin admin, ClientFactory clients, String group) {
                 .all());
     }
 
-    /** Returns its count of partitions. It looks first, since a login may use topics that it may not create. */
-    private int ensureTopic(String topic, @Nullable Integer partitions) throws InterruptedException {
-        try {
-            return partitionsOf(topic);
-        } catch (UnknownTopicOrPartitionException _) {
-            try {
-                Answers.await(admin.createTopics(
-                                List.of(new NewTopic(topic, Optional.ofNullable(partitions), Optional.empty())))
-                        .all());
-            } catch (TopicExistsException _) {
-                // Somebody else has just made it.
-            }
-            return partitionsOf(topic);
-        }
+    private static NewTopic lettersTopic(String name) {
+        return new NewTopic(name, Optional.of(1), Optional.empty());
+    }
+
+    /** It asks for nothing that would be refused, since a tenant is shown its refusals, and may use topics that it may not create. */
+    private void createMissing(Predicate<String> exists, NewTopic... wanted) throws InterruptedException {
+        List<NewTopic> missing = Stream.of(wanted)
+                .filter(topic -> !topic.name().isEmpty() && !exists.test(topic.name()))
+                .toList();
+        Answers.await(admin.createTopics(missing, new CreateTopicsOptions().validateOnly(true)).all());
+        Answers.await(admin.createTopics(missing).all());
     }
 
     private int partitionsOf(String topic) throws InterruptedException {
-        return Objects.requireNonNull(
-                        Answers.await(admin.describeTopics(List.of(topic)).allTopicNames())
-                                .get(topic))
-                .partitions()
-                .size();
+        return TopicDetails.describe(admin, topic).partitions().size();
     }
 }

@@ -2,6 +2,7 @@ package quire.http.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import quire.kafka.Caller;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -50,7 +51,7 @@ public record SetupRoutes(NodeView node, CallerClients kafka) {
             @Nullable String sqsEndpoint) {}
 
     public Response createTopic(Request request) {
-        var topic = new NewTopic(request.text("name"), Optional.ofNullable(partitionsIn(request)), Optional.empty());
+        var topic = new NewTopic(ownName(request, request.text("name")), Optional.ofNullable(partitionsIn(request)), Optional.empty());
         return kafka.asCaller(request, (admin, _) -> {
             try {
                 Answers.await(admin.createTopics(List.of(topic)).all());
@@ -63,14 +64,24 @@ public record SetupRoutes(NodeView node, CallerClients kafka) {
     }
 
     public Response createQueue(Request request) {
-        String name = request.text("name");
+        String name = ownName(request, request.text("name"));
+        String topic = ownName(request, request.text("topic", name));
         Integer partitions = partitionsIn(request);
         return kafka.asCaller(request, (admin, clients) -> {
             QueueSetup.Created queue =
-                    new QueueSetup(admin, clients, name).create(request.text("topic", name), partitions, Map.of());
+                    new QueueSetup(admin, clients, name).create(topic, partitions, Map.of());
             kafka.noteChange(request, "CreateQueue " + name);
             return queue;
         });
+    }
+
+    /** The Kafka port would only say that the login lacks a right. */
+    private static String ownName(Request request, String name) {
+        Caller caller = request.pass().caller();
+        if (!caller.mayName(caller.namespace().toFull(name))) {
+            throw new ApiException(ApiException.BAD_REQUEST, "this login's names must begin with " + caller.tenant() + " and a dot");
+        }
+        return name;
     }
 
     private static @Nullable Integer partitionsIn(Request request) {

@@ -16,7 +16,7 @@ export function showBusiest({ writers, readers, requesters, throttled, partition
   const tenants = rates => rates.map(({ tenant, perSecond }) => [linkTo('tenant', tenant), perSecond]);
   const named = ({ topic, partition }) => link(`${topic}-${partition}`, { view: 'topic', name: topic, partition });
   showRanking('writers', tenants(writers), byteRate, 'No writes');
-  showRanking('readers', tenants(readers), byteRate, 'No reads');
+  showRanking('readers', tenants(readers), byteRate, 'No reads by tenants');
   showRanking('requesters', tenants(requesters), requests => `${count(requests)}/s`, 'No requests from tenants that have logged in');
   showRanking('throttled', tenants(throttled), millis => `${Math.ceil(millis / 10)}%`, 'Nobody is waiting for a quota');
   showRanking('partitions', partitions.map(load => [named(load), load.costPerSecond]), byteRate, 'All are quiet');

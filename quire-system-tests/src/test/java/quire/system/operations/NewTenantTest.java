@@ -149,6 +149,8 @@ class NewTenantTest {
         browser.click("dialog[open] .primary");
         browser.awaitText(".figures", "Waiting\\s+1\\s");
 
+        assertThat(get("account/refusals", login)).doesNotContain("UNKNOWN_TOPIC", "ALREADY_EXISTS");
+
         go("connect?tab=sqs");
         browser.click("#show-key");
         browser.awaitText("main", "AWS_SECRET_ACCESS_KEY");

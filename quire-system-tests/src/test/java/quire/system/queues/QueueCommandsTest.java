@@ -116,6 +116,7 @@ class QueueCommandsTest extends TenantWithQueues {
     void aQueueWithAWrongSettingLeavesNothingBehind() throws Exception {
         assertThat(refusalOf("create wrong --lock 2d")).contains("share.record.lock.duration.ms");
         assertThat(refusalOf("create wrong --dead-letter-topic wrong")).contains("would come to it again");
+        assertThat(refusalOf("create wrong --dead-letter-topic a/b")).contains("a/b");
         assertThat(refusalOf("alter wrong --lock 1m")).contains("there is no share group wrong");
 
         assertThat(admin.listTopics().names().get()).noneMatch(name -> name.startsWith("wrong"));

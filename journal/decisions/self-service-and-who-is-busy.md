@@ -1,0 +1,39 @@
+# Tenants help themselves, and operators see who is busy
+<!-- index: Clients, groups and tenants -->
+
+**Problem.** Tried as a new tenant would, the console could create nothing, send nothing and didn't say how to connect. A tenant couldn't scale on its own backlog.
+An operator could find only writers, and couldn't tell whether quiet tenants were suffering.
+
+## Who is busy
+
+Nothing may visit an idle tenant, and on this machine one more cold object costs a request about 0.3% (200 ns of 58 µs). So each figure comes from something that is counted already.
+
+| figure | taken from | added for each batch or request |
+|---|---|---|
+| Quiet and hot latency | One histogram for each kind of journal, in place of one for all | An array index |
+| Readers, requests | The counts that bills take every 3 s, from the accounts that changed | Nothing |
+| Time throttled | The union of the waits that an account's connections are given | Two comparisons, unless it must wait |
+| Partitions | The rates that balancing keeps of those above 32 KiB a second, ranked when a status is asked for | Nothing |
+
+The cost was worked out from this table, and not measured by itself.
+
+Not chosen:
+- **Bytes by partition, and latency by tenant.** Each needs another look-up for every batch. So a partition is ranked by balancing's cost, which adds 1 KiB a batch, and a tenant isn't shown its own latency.
+- **Adding up the throttle times in replies.** Ten connections that wait the same second would make ten seconds, and SQS's requests have no such field.
+- **Looking at each debt every 3 s.** It would say only 0 or 100%.
+
+## A tenant's metrics
+
+One tenant's inventory has every node asked, which 10,000 scraping tenants can't afford. The whole cluster's visits every partition, which one scraping tenant shouldn't cause.
+So a node makes five fresh ones a second, and beyond that shares one of the whole cluster for 20 s. A tenant that is newer than the shared one gets a fresh one, since it may have a deleted tenant's name.
+
+## Queues
+
+- **SQS's queues are listed over the Kafka port,** by a tagged field, and not over HTTP. A tenant behind a front door has only that port.
+- **`queue create` starts the group,** and doesn't only set `earliest`. Otherwise an autoscaler at zero workers would see no queue.
+- It first described a topic to learn whether it existed. A new tenant's overview then began with two red refusals. Now it asks the list of topics.
+- **`--exec` renews at a third of the lock.** With locks of 3 s, on a machine with a load of 97, one of 16 jobs of 4 s lost its lock and ran again.
+
+## The console's certificate
+
+The HTTP port shows `public.pem` to a hello that names a host which only that has. Going by ALPN would also have caught browsers that use the node's own name, but so would it curl and Prometheus, which trust `ca.pem` today.
