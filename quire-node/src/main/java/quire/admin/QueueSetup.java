@@ -1,23 +1,20 @@
 package quire.admin;
 
-import org.apache.kafka.clients.admin.CreateTopicsOptions;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigsOptions;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.TopicExistsException;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.QueueSettings;
 import quire.http.ApiException;
@@ -59,9 +56,13 @@ public record QueueSetup(Admin admin, ClientFactory clients, String group) {
 
         Predicate<String> exists = clients.visibleTopics(admin);
         if (partitions != null && exists.test(topic) && partitions != partitionsOf(topic)) {
-            throw new ApiException(ApiException.CONFLICT, "topic " + topic + " exists, with another count of partitions");
+            throw new ApiException(
+                    ApiException.CONFLICT, "topic " + topic + " exists, with another count of partitions");
         }
-        createMissing(exists, new NewTopic(topic, Optional.ofNullable(partitions), Optional.empty()), lettersTopic(deadLetterTopic));
+        createMissing(
+                exists,
+                new NewTopic(topic, Optional.ofNullable(partitions), Optional.empty()),
+                lettersTopic(deadLetterTopic));
         configure(settings, List.of(), false);
 
         int count = partitionsOf(topic);
@@ -138,7 +139,8 @@ public record QueueSetup(Admin admin, ClientFactory clients, String group) {
         List<NewTopic> missing = Stream.of(wanted)
                 .filter(topic -> !topic.name().isEmpty() && !exists.test(topic.name()))
                 .toList();
-        Answers.await(admin.createTopics(missing, new CreateTopicsOptions().validateOnly(true)).all());
+        Answers.await(admin.createTopics(missing, new CreateTopicsOptions().validateOnly(true))
+                .all());
         Answers.await(admin.createTopics(missing).all());
     }
 

@@ -2,7 +2,6 @@ package quire.http.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import quire.kafka.Caller;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +23,7 @@ import quire.http.ApiException;
 import quire.http.NodeView;
 import quire.http.Request;
 import quire.http.Response;
+import quire.kafka.Caller;
 import quire.security.ClientLogin;
 import quire.security.Secrets;
 import quire.security.Tls;
@@ -51,7 +51,8 @@ public record SetupRoutes(NodeView node, CallerClients kafka) {
             @Nullable String sqsEndpoint) {}
 
     public Response createTopic(Request request) {
-        var topic = new NewTopic(ownName(request, request.text("name")), Optional.ofNullable(partitionsIn(request)), Optional.empty());
+        var topic = new NewTopic(
+                ownName(request, request.text("name")), Optional.ofNullable(partitionsIn(request)), Optional.empty());
         return kafka.asCaller(request, (admin, _) -> {
             try {
                 Answers.await(admin.createTopics(List.of(topic)).all());
@@ -68,8 +69,7 @@ public record SetupRoutes(NodeView node, CallerClients kafka) {
         String topic = ownName(request, request.text("topic", name));
         Integer partitions = partitionsIn(request);
         return kafka.asCaller(request, (admin, clients) -> {
-            QueueSetup.Created queue =
-                    new QueueSetup(admin, clients, name).create(topic, partitions, Map.of());
+            QueueSetup.Created queue = new QueueSetup(admin, clients, name).create(topic, partitions, Map.of());
             kafka.noteChange(request, "CreateQueue " + name);
             return queue;
         });
@@ -79,7 +79,8 @@ public record SetupRoutes(NodeView node, CallerClients kafka) {
     private static String ownName(Request request, String name) {
         Caller caller = request.pass().caller();
         if (!caller.mayName(caller.namespace().toFull(name))) {
-            throw new ApiException(ApiException.BAD_REQUEST, "this login's names must begin with " + caller.tenant() + " and a dot");
+            throw new ApiException(
+                    ApiException.BAD_REQUEST, "this login's names must begin with " + caller.tenant() + " and a dot");
         }
         return name;
     }
