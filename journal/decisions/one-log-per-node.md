@@ -104,6 +104,6 @@ Those frames end after the states, and a file with nothing else is passed over a
 While a new pair doesn't fit on the disk, the old one goes on, or its one sound file if the other is damaged. If both are, a single new file takes
 the space of one. If even that doesn't fit, the damaged ones go on until their checkpoints have freed some.
 
-One is taken after 32 MiB of log or 6,000 records, or after 5 s if anything changed. They are at least 0.3 s apart, unless 128 MiB come sooner or space is short.
+One is taken every 32 MiB of log, after 6,000 records but no more than three or four times a second for those, or after 5 s if anything changed.
 A busy engine encodes about 16 KiB of it, or one journal, after each flush. **A file is deleted only
 after a checkpoint that no longer names it is durable**, and that checkpoint includes the trims that made it useless.

@@ -30,11 +30,8 @@ public final class Checkpointer {
     /** In a JVM that has just started it costs far more, so this many call for a checkpoint however small they are. */
     private static final int MAX_RECORDS = 6000;
 
-    /** A checkpoint costs about the same whatever it covers, so a busy log gets no more than one in so many ticks. */
-    private static final int LEAST_TICKS = 3;
-
-    /** Unless it has this many times the usual bytes to replay by then. */
-    private static final int MOST_STRETCH = 4;
+    /** But not so often that checkpoints take much of a busy engine's time. */
+    private static final int LEAST_TICKS_FOR_RECORDS = 3;
 
     /** With fewer, flushes are too rare to pace a draft, and few writes would meet a long turn. */
     private static final int BUSY_RECORDS_PER_TICK = 10;
@@ -54,7 +51,7 @@ public final class Checkpointer {
     private @Nullable Inventory awaitingTurn;
     private @Nullable Draft awaitingFlush;
     private @Nullable Draft awaitingSpace;
-    private long ticksSinceStart = LEAST_TICKS;
+    private long ticksSinceStart = LEAST_TICKS_FOR_RECORDS;
     private long recordsAtLastTick;
     private boolean isBusy;
     private long doneWork;
@@ -97,9 +94,8 @@ public final class Checkpointer {
     }
 
     private boolean isTailLong() {
-        return ticksSinceStart < LEAST_TICKS
-                ? replayWork() >= (long) MOST_STRETCH * config.checkpointBytes()
-                : replayWork() >= config.checkpointBytes() || log.records() - doneRecords >= MAX_RECORDS;
+        return replayWork() >= config.checkpointBytes()
+                || (log.records() - doneRecords >= MAX_RECORDS && ticksSinceStart >= LEAST_TICKS_FOR_RECORDS);
     }
 
     private long work() {
@@ -135,13 +131,9 @@ public final class Checkpointer {
         } else if (nowMillis - cleanAtMillis >= INTERVAL_MILLIS
                 || pair.isDamaged()
                 || isTailLong()
-                || isWorthFreeing(retired.bytes(), isShortOfSpace)) {
+                || retired.bytes() >= (isShortOfSpace ? 1 : config.segmentBytes() / 8)) {
             start();
         }
-    }
-
-    private boolean isWorthFreeing(long bytes, boolean isShortOfSpace) {
-        return isShortOfSpace ? bytes > 0 : bytes >= config.segmentBytes() / 8 && ticksSinceStart >= LEAST_TICKS;
     }
 
     public void noteFlush() {
