@@ -25,7 +25,7 @@ import quire.node.config.LiveSettings;
         footer = """
 
                 Examples:
-                  quire node set catch.up.mb.per.second=400
+                  quire node set catch.up.mb.per.second=800
                   quire node set --node 7 log.level=debug""")
 public final class NodeSetCommand implements Runnable {
     @Parameters(paramLabel = "KEY=VALUE", description = "See `quire settings`.")

@@ -23,7 +23,7 @@ public final class CatchUp {
     /** The least that an empty replica gives its leader to evict half of what the bucket has, so that it need not be copied. */
     private static final int EVICTION_TICKS = 2 * Ticks.PER_SECOND;
 
-    /** It gives a tick for so many bytes at stake. An eviction that never comes then adds a tenth to copying them at the default rate. */
+    /** It gives a tick for so many bytes at stake. An eviction that never comes then adds a tenth to copying them at 100 MiB a second. */
     private static final long EVICTABLE_BYTES_PER_TICK = (1000L << 20) / Ticks.PER_SECOND;
 
     private final LocalJournal journal;

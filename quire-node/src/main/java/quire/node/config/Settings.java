@@ -198,10 +198,10 @@ public final class Settings {
     public static final Setting<Integer> CATCH_UP_MB_PER_SECOND = define(
             Setting.integer(
                     "catch.up.mb.per.second",
-                    100,
+                    400,
                     1,
                     100_000,
-                    "How fast this node copies old data from others when it is behind. A journal that can't commit without it is not held back."));
+                    "The most that this node copies from others when it is behind. Keep it well above what the node is sent at peak. A journal that can't commit without it is not held back."));
 
     public static final Setting<String> LOG_LEVEL = define(
             Setting.choice(

@@ -44,7 +44,7 @@ class HttpTest {
                 .checked();
 
         assertThat(CLUSTER.quire("node", "set").checked())
-                .contains("node 1: catch.up.mb.per.second=100 ", "node 2: catch.up.mb.per.second=1024 log.level=debug");
+                .contains("node 1: catch.up.mb.per.second=400 ", "node 2: catch.up.mb.per.second=1024 log.level=debug");
         Await.until("the node logs why it hung up", Duration.ofSeconds(30), () -> {
             try (var socket = new Socket(CLUSTER.node(2).host(), CLUSTER.node(2).port())) {
                 socket.getOutputStream().write(new byte[] {-1, -1, -1, -1});
