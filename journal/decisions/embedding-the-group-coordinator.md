@@ -30,3 +30,15 @@ treats as a target.
 
 **Refusing transactions.** No one error code serves all clients. librdkafka retries anything but an authorisation
 failure, and Java drops the message of that one. The request's version tells them apart.
+
+## The rules in 0.4.0
+
+Kafka's own coordinator library runs the groups, which are hashed to the 1,021 partitions of an internal topic, its shards. A cluster from 27be2b82 keeps its 61.
+A shard that was never written costs nothing until its first request, which opens it (`Shards`).
+The node that leads a shard's journal loads the shard in two passes. The first builds an index of the live records and
+weighs each group (`ShardIndex`), and the second gives the library the groups that fit (`ShardLoader`). Values are in
+memory only once, in the library: compaction reads the live records from the log, and appends them again. Before the
+library acts on a request, `Admission` checks what it would add against the tenant's quotas and the node's budget.
+
+A commit that repeats the stored offsets is checked by the library as usual, but written only once an hour (`OffsetLeases`). With no
+write to prove that this node still coordinates the group, the answer waits until the journal's followers have confirmed that. So does every heartbeat.

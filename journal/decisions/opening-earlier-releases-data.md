@@ -30,3 +30,11 @@ The power is cut at every disk operation of all twelve stores' upgrades, and aga
 - Equal states needn't have equal encodings: partitions are in the order of a hash table.
 - The first test expected 00668c1's crowded-out producers to be recognised. That release had itself forgotten them for good.
 - With default settings the saved clusters took 4.3 MB, since it takes 2,000 producers to fill a journal's table. With 120 journals 700 do.
+
+## The rules in 0.4.0
+
+- **A store** converts states and entries as recovery reads them (`ReleasedFormats`), and then starts a new pair of checkpoints.
+  Until that is durable the old pair stands, so a crash only repeats the work. Data files stay as they are.
+- **A controller** replaces each file by a rename, and the voter's own last (`ControllerUpgrade`).
+- **Replicas agree**, though each converts at another position. An epoch's first entry names its format, and a state machine sees nothing
+  of epochs from before it existed. That is for full stops. In a rolling upgrade, a new machine begins with its own first entry instead.

@@ -3,6 +3,89 @@
 
 [The changelog](../../CHANGELOG.md) has what an operator must do. These are the full lists, as they were written for each release. In 0.3.0, a fix marked † was complete only once the upgrade had been finalised.
 
+## 0.4.0
+
+### Fixed
+
+**Clients**
+
+- When thousands of tenants read old messages at once, their other requests, and other consumers, no longer wait for those reads.
+- kafkajs no longer loses messages in a rolling restart, [with rare exceptions](../../docs/reference/known-issues.md#kafkajs-can-drop-part-of-a-send), and isn't taken for Sarama outside transactions.
+- Balancing no longer reorders, stalls or ends clients that Quire doesn't know, such as Platformatic's.
+- librdkafka under another `client.software.name`, as in ClickHouse, keeps its order at a change of leader and at a quota, as it does under its own.
+- A leader no longer says "not leader" to fetches and look-ups while a partition moves between two of its own journals.
+- A batch that is refused for a missing key or a timestamp names the messages to blame, so clients no longer report its others as invalid.
+- Settled members of the `consumer` protocol are no longer asked for a heartbeat every 250 ms. The default pace is now Kafka's 5 s.
+
+**Queues**
+
+- A worker that takes one job at a time no longer pays `bytes-out` for the job's whole batch, which could be 64 times as much.
+- Balancing no longer gives a locked job to a second worker. A partition with long jobs stays on its node.
+- A job that is locked when its node restarts, or when an operator moves its partition, [stays hidden](../../docs/use/queues.md#restarts-and-moves) until its lock would have ended.
+- A queue's limit on deliveries drops no job. Without a dead-letter topic, the job is [parked](../../docs/use/queues.md#parked-messages) until `quire queue redrive`, a higher limit or retention.
+- A queue without workers counts its delayed jobs as delayed, and those that have fallen due as waiting. It says why it is full, and how many dead letters may await a redrive.
+- Dead letters that retention waits for no longer keep full disks full after their first 2 MiB, or when the reserve is gone.
+- A move no longer writes a dead letter twice.
+
+**Quotas, logins and the console**
+
+- A new login or password works at once on a node that hasn't heard of it yet. That node used to hang up, which stopped kafkajs.
+- Java 3.8 and later keep to `bytes-in` without idempotence too, and kafka-python no longer takes its tenant's whole advance. A producer's throttle time pays only for its own advance, so a busy one no longer silences the others.
+- A sign-up through the HTTP API takes a `password`. Before, it succeeded and made no login.
+- The console's busiest tenants are counted exactly, and include readers. Warnings no longer count the groups' hidden partitions. A group's lag leaves out partitions where it has no commit, and shows those apart. The next login in a tab doesn't see the last one's topic.
+- Removing a login or an ACL, changing a password and adding a denial succeed only once every leader has the change, over Kafka's protocol and HTTP too. If nodes that may still honour the old rights haven't heard within 10 s, the answer is `REQUEST_TIMED_OUT` or 503, and the change is saved.
+- A tenant can no longer exceed its quotas on groups while one of their journals has no leader, and its groups no longer count twice in a failover.
+
+**Recovery**
+
+- After lost metadata, a journal with two histories on more than three nodes waits for `quire journal accept-loss`. If the restored controllers had restarted, one history was set aside unasked.
+- After lost metadata, a partition with two histories no longer loses one unasked. `quire status` names both, and nothing is served until you run [`quire controller keep-side`](../../docs/runbooks/lost-metadata.md#if-a-partition-has-forked).
+- Two disks that were rolled back in place, or three folders that are known to be copies, no longer go on after an outage and reuse offsets.
+- A clock that is set back no longer makes a data folder pass for a copy.
+- `quire journal accept-loss` names the offsets at which damage may hide a committed transaction, and [sets its messages aside](../../docs/runbooks/journal-waits.md#the-only-copy-is-damaged) first.
+- After lost metadata, a journal that had been added since is no longer given up unasked because its nodes are down. It waits for two logs, or for `quire journal accept-loss`. If none of its nodes runs, that takes a finalised cluster.
+- Compaction spares an added partition's jobs for a share group that began under 0.2.0 without a queue in partition 0, once no node of 0.3.0 leads any of the topic.
+- A restore no longer states a time that rests on the unchecked clocks of 0.2.0.
+- What 0.3.0 still got wrong beside 0.2.0, or before its finalisation, can't happen any more. An idle group could skip messages after a loss that 27be2b82 accepted, compaction could take an added partition's jobs, and accepted damage could take the start of a piece.
+- A retry across a restore, or after a damaged archive of producers was given up, is no longer stored twice. If nothing can tell it from new messages, it fails.
+
+**Storage and the bucket**
+
+- Deleted messages leave a bucket with versions after a restart, a crash, a refusal or a suspension of versioning too. Versions that earlier releases left behind are erased. `quire tier status` shows "warning" instead of "ok" for a node that has one.
+- When the bucket loses part of a journal's map, the new map no longer takes a damaged copy in place of a sound one, which was then deleted. If a listing hid the sound one meanwhile, the copy is mended from it.
+- A restored partition whose topic had just become compacted no longer serves messages from beyond its restored end.
+- An emptied node no longer copies the last of what its leader is about to evict.
+- A cleaning on scarce disks no longer removes a key's value for one that only another journal has, so an accepted loss there leaves the key its older value. A first cleaning that would itself make the disks scarce is no longer given up for ever.
+
+**Nodes and deployment**
+
+- A node is no longer demoted for broken links when all disks are slow.
+- A cluster forms where each machine's own name is 127.0.1.1, as on Debian and Ubuntu.
+- A node starts before `bucket.credentials` has been written, and exits with 1 instead of 2 while `bucket.key` is missing, so that systemd starts it again.
+- `bucket.credentials` may have names in capitals and indented lines. Quotes and no-break spaces are named instead of joining a key.
+- The launcher takes `QUIRE_CORES=1.5` and line breaks in `JAVA_OPTS`, and sees a cgroup's CPU limit. Every process looks a name up again after a second, not 30.
+- The Kubernetes example has a bucket, and keeps the data files private. The release archive lists its libraries' licences, and has no dead links.
+- A compacted partition on scarce or full disks is cleaned [a stretch at a time](../../docs/internals/compaction.md#a-pass), once the upgrade is finalised. `quire topic describe` then shows up to 32 pieces for its cleaned messages.
+
+### Changed
+
+- Once the upgrade is finalised, each uploaded byte is downloaded once instead of twice, soon after its upload. An eviction then only checks that the object is still there and not cut short, so a rebuild no longer waits for downloads.
+- With a bucket, `rebuild.grace.seconds` is 180 unless it is given. Set it to 600 to keep the old default.
+- Topics that keep three hours or less get objects of their own. Once the upgrade is finalised, older backups no longer hold messages that have expired, so `quire restore --as-of` may lack those. Backups' manifests are compressed.
+- Nodes read a small sample of the bucket back all the time, and warn of damage. Many partitions that are read from the bucket at once take turns, without errors.
+- `quire bench` greets and behaves as Kafka's Java client does, obeys throttle times, and can search with `--idle-groups`. `benchmarks/service` finds the sustained rate with everything on, and replaces the scripts `cost`, `ceiling` and `tenants`.
+- A busy node keeps up to 2 GiB of retired segments to write over, where it kept 896 MiB.
+- A busy node with over two cores of its own makes its other threads nicer than its engine, and uses large pages off the heap unless `GLIBC_TUNABLES` is set.
+- A busy node no longer works in rounds, or runs its clients on the engine's thread. Writes wait half as long, and a node that loses part of its CPU keeps up. It uses more CPU while it has cores to spare. Its loops rest between turns only while its cores are nearly full, or if it has two or fewer ([`busy.turn.us`](../../docs/reference/configuration.md)).
+- A bucket costs far less CPU and causes no collections. Nodes [reach it](../../docs/operate/bucket.md#reaching-it) through BoringSSL, send CRC32C to servers that check it, and upload and rewrite several times as fast.
+- Large batches no longer pass through the heap, so a busy node makes about half as much garbage. [Sizing](../../docs/operate/sizing.md#memory) lists what a node takes beside its heap.
+- A new topic of over 8 partitions is spread over more nodes, and new partitions avoid a node that pinned ones make hot. `quire status` warns of such a node.
+- A node that was slow gets its hot load back within seconds, instead of ten or twenty minutes, and no load moves to a node that is late itself. `quire status` shows each node's [capacity and verdict](../../docs/operate/health.md), and says when a zone is full. A dead node's quiet journals are spread over four nodes.
+- In an overload, busy tenants are [held back](../../docs/internals/load-control.md#overload) until quiet ones queue for about 25 ms, and no node loses its share. `quire_held_back_seconds_total` shows when. A flood on a slow disk may now fill those 25 ms.
+- Catching up, consumers' backlogs, uploads and rewriting [slow down](../../docs/internals/load-control.md#background-work) while quiet tenants' writes are late, each to a floor. `quire_background_allowed_bytes` shows their rates.
+- A node that returns leads nothing while it still copies, however long that takes. Its hot journals come back first, and busy quiet ones one a second.
+- `quire upgrade finalize` doesn't wait for a node that has been declared lost.
+
 ## 0.3.0
 
 ### Lost data
