@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.Settlement;
 import quire.feature.queues.SqsAnswer;
@@ -52,17 +53,37 @@ class SqsInFlightTest extends QueueStory {
             assertThat(settle(queue, everySecond).notInFlight()).isEmpty();
         }
 
-        queue.moveTo(cluster.topology().journals().stream()
-                .filter(row -> row.kind() == queue.row().kind() && row.id() != queue.journal())
-                .findFirst()
-                .orElseThrow()
-                .id());
+        queue.moveTo(anotherJournalFor(queue));
         cluster.nodes().forEach(SimulatedNode::restart);
         cluster.healAndSettle();
 
         assertThat(receiveUntil(SqsResult.TOO_MANY_IN_FLIGHT, queue)).isZero();
         settle(queue, List.of(new Settlement(7, 1, Settlement.DELETE)));
         assertThat(receiveUntil(SqsResult.TOO_MANY_IN_FLIGHT, queue)).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A sealed piece keeps its queue's row", withExceptions = AssertionError.class)
+    void aQueueThatHasMovedAwayAndBackHasAsMuchRoomAsBefore() {
+        SimulatedPartition queue = createQueueWithShareOf(1 << 20);
+        queue.produce(new Attempt.Content("first", 30_000, -1, -1)).awaitAcknowledged();
+        assertThat(receiveUntil(SqsResult.OK, queue)).isEqualTo(30_000);
+        int home = queue.journal();
+        queue.moveTo(anotherJournalFor(queue));
+        cluster.await(deskOf(queue).purge(queue.topic(), PRESENT));
+        queue.moveTo(home);
+
+        queue.produce(new Attempt.Content("second", 30_000, -1, -1)).awaitAcknowledged();
+
+        assertThat(receiveUntil(SqsResult.OK, queue)).isEqualTo(30_000);
+    }
+
+    private int anotherJournalFor(SimulatedPartition queue) {
+        return cluster.topology().journals().stream()
+                .filter(row -> row.kind() == queue.row().kind() && row.id() != queue.journal())
+                .findFirst()
+                .orElseThrow()
+                .id();
     }
 
     private SimulatedPartition createQueueWithShareOf(int journalBytes) {
