@@ -24,7 +24,7 @@ Other work shared the host, which made one core's speed vary about twofold. The 
 - **Nothing was added before decryption.** A hot write's median wait for the window was under 5 ms, since clients have few requests in flight. The backlog stays in them, and request memory stops those that send more.
 
 With that, on a calmer host, the median second's p99 was 65 ms and the worst 132, against 25 when calm. The nodes carried 449,000 a second, and no share was cut.
-**That doesn't show the window's gain:** quiet writes were on time for most of that surge, so it was mostly open. The cluster then counted as full for only 11 s, and about 30 partitions moved.
+**That doesn't show the window's gain:** quiet writes were on time for most of that surge, so it was mostly open. The cluster then counted as full for only 11 s, and 24 partitions moved.
 
 ## Options, and wrong guesses
 

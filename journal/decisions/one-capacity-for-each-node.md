@@ -66,7 +66,7 @@ The new build has the data path's other changes too, so the shares are this deci
 Followers' queues no longer show that a cluster is full: in a real surge they were 8 to 38 ms. In the model, with such leaders, no threefold overload of 16 was seen as one.
 So each node reports that it is [holding tenants back](holding-hot-tenants-back.md). One slow node makes five leaders do that, so it takes six, and most of those that have no late follower.
 
-- **A real surge was seen as one within 2 s.** But a first version needed the same evidence to stay full, and lapsed in mid-surge. A node was then cut, though its delays were its peers', probably for having left an in-sync set. Twelve more cuts followed. Now most of those leaders are enough to stay full.
+- **A real surge was seen as one within 2 s.** But a first version needed the same evidence to stay full, and lapsed in mid-surge. A node was then cut, though its delays were its peers', probably for having left an in-sync set. Seven more cuts followed. Now most of those leaders are enough to stay full.
 - **A weak node was given more,** since it carried little and its queue was short. One that holds tenants back is no longer taken to have room.
 - **It is also less late than before,** so in a full cluster 1.75 times its peers' delay is enough, if it gets less done.
 - On thirty virtual machines, [eleven nodes were called saturated](../experiments/where-the-time-goes-on-separate-machines.md) in an overload. In a model of thirty whose speeds wander between 0.65 and 1.1, none is. That wasn't repeated on real ones, and the rules for demotion are unchanged.
