@@ -69,7 +69,7 @@ So each node reports that it is [holding tenants back](holding-hot-tenants-back.
 - **A real surge was seen as one within 2 s.** But a first version needed the same evidence to stay full, and lapsed in mid-surge. A node was then cut, though its delays were its peers', probably for having left an in-sync set. Seven more cuts followed. Now most of those leaders are enough to stay full.
 - **A weak node was given more,** since it carried little and its queue was short. One that holds tenants back is no longer taken to have room.
 - **It is also less late than before,** so in a full cluster 1.75 times its peers' delay is enough, if it gets less done.
-- On thirty virtual machines, [eleven nodes were called saturated](../experiments/where-the-time-goes-on-separate-machines.md) in an overload. In a model of thirty whose speeds wander between 0.65 and 1.1, none is. That wasn't repeated on real ones, and the rules for demotion are unchanged.
+- On thirty virtual machines, [eleven nodes were called saturated](../experiments/where-the-time-goes-on-separate-machines.md) in an overload. A model of thirty whose speeds wander between 0.5 and 1.1 makes 258 and 321 moves without the report, and none with it. But it cuts no node either way, so it doesn't show that those verdicts would now differ. The rules for demotion are unchanged.
 
 ## Trials that move less
 

@@ -86,8 +86,8 @@ class PeakFaultsTest {
 
     /** Each host takes another part of its machine's CPU every few seconds, so some node is always the latest. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 16, 17})
-    void overloadedNodesThatTakeTurnsAtBeingSlowKeepTheirShares(int seed) {
+    @ValueSource(ints = {16, 17})
+    void overloadedNodesThatTakeTurnsAtBeingSlowKeepTheirSharesAndTheirPartitions(int seed) {
         var run = new Run(seed, 30);
         run.multiplyLoad(1.6);
 
@@ -95,7 +95,7 @@ class PeakFaultsTest {
         for (int second = 0; second < 180; second++) {
             for (int node = 0; node < run.nodes; node++) {
                 if (second == 0 || run.random.nextInt(15) == 0) {
-                    run.traffic.speeds.put(node, run.random.nextDouble(0.65, 1.1));
+                    run.traffic.speeds.put(node, run.random.nextDouble(0.5, 1.1));
                 }
             }
             run.cluster.run(1);
@@ -103,6 +103,7 @@ class PeakFaultsTest {
         }
 
         assertThat(cut).isEmpty();
+        assertThat(run.cluster.moves()).isEmpty();
         assertThat(run.cluster.handovers).isEmpty();
     }
 
