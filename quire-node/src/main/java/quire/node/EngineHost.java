@@ -104,7 +104,7 @@ final class EngineHost implements Host {
         this.config = config;
         this.fatalErrors = fatalErrors;
         this.plan = ThreadPlan.of(config.settings());
-        this.hints = new SchedulerHints(!plan.alwaysRests());
+        this.hints = new SchedulerHints(plan.cores());
         this.loop = new PacedLoop("engine", plan.pace());
         this.catalogFile = new CatalogFile(config.data(), "catalog");
         this.amendmentsFile = new CatalogFile(config.data(), "amendments");

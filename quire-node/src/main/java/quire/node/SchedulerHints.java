@@ -29,6 +29,14 @@ import java.util.regex.Pattern;
  * <p>It is only advice, so refusals are ignored. Kernels before 6.12 ignore the slices.
  */
 final class SchedulerHints {
+    enum Cores {
+        OWN,
+        /** A nicer thread would make way for other processes rather than for the engine. */
+        SHARED,
+        /** With so many nodes that threads which go first would only interrupt each other's turns. */
+        CROWDED
+    }
+
     private static final Pattern URGENT = Pattern.compile("engine-|flusher-|hot-links-|kafka-\\d");
     private static final Pattern BACKGROUND =
             Pattern.compile("storage-|maintenance-|cleaner-|C[12] CompilerThr|G1 Refine|G1 Conc");
@@ -70,13 +78,12 @@ final class SchedulerHints {
                         Linker.Option.firstVariadicArg(1));
     }
 
-    private final boolean hasOwnCores;
+    private final Cores cores;
     private Set<String> knownIds = Set.of();
     private long lastLogBytes = Long.MAX_VALUE;
 
-    /** @param hasOwnCores if not, a nicer thread would make way for other processes rather than for the engine */
-    SchedulerHints(boolean hasOwnCores) {
-        this.hasOwnCores = hasOwnCores;
+    SchedulerHints(Cores cores) {
+        this.cores = cores;
     }
 
     /** Once a second. */
@@ -117,13 +124,14 @@ final class SchedulerHints {
             }
             boolean isUrgent = URGENT.matcher(name).lookingAt();
             boolean isBackground = BACKGROUND.matcher(name).lookingAt();
-            int nicer = hasOwnCores ? nicenessOverEngine(name) : 0;
+            boolean awaitsItsTurn = isBackground || cores == Cores.CROWDED;
+            int nicer = cores == Cores.OWN ? nicenessOverEngine(name) : 0;
             if (isUrgent || isBackground || nicer > 0) {
                 // A new thread has its maker's niceness, and only a privileged process may lower that.
                 int niceness = Math.min(nicenessOfProcess(arena) + nicer, MOST_NICENESS);
                 attributes.set(JAVA_INT, NICENESS_AT, Math.max(niceness, attributes.get(JAVA_INT, NICENESS_AT)));
-                attributes.set(JAVA_INT, POLICY_AT, isBackground ? BATCH_POLICY : USUAL_POLICY);
-                attributes.set(JAVA_LONG, SLICE_AT, isUrgent ? URGENT_SLICE_NANOS : 0);
+                attributes.set(JAVA_INT, POLICY_AT, awaitsItsTurn ? BATCH_POLICY : USUAL_POLICY);
+                attributes.set(JAVA_LONG, SLICE_AT, isUrgent && !awaitsItsTurn ? URGENT_SLICE_NANOS : 0);
                 call(SET_ATTRIBUTES, id, attributes, 0);
             }
         }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quire.node.SchedulerHints.Cores;
 
 @EnabledOnOs(
         value = OS.LINUX,
@@ -31,7 +32,7 @@ class SchedulerHintsTest {
                 new ProcessBuilder("sh", "-c", "chrt --batch 0 true").start().waitFor() == 0,
                 "this kernel lets a process choose its policy");
         var advised = new FutureTask<>(() -> {
-            new SchedulerHints(false).giveToNewThreads();
+            new SchedulerHints(Cores.SHARED).giveToNewThreads();
             return policyOfThisThread();
         });
 
@@ -42,8 +43,8 @@ class SchedulerHintsTest {
 
     /** It runs in a JVM of its own, since the advice goes to all of a process's threads and can't be taken back. */
     @ParameterizedTest
-    @CsvSource({"true, 0 4 10 0", "false, 0 0 0 0"})
-    void otherThreadsMakeWayForTheEngineOnlyOnANodesOwnCores(boolean hasOwnCores, String expected) throws Exception {
+    @CsvSource({"OWN, 0/0 4/0 10/0 0/0", "SHARED, 0/0 0/0 0/0 0/0", "CROWDED, 0/3 0/3 0/0 0/0"})
+    void otherThreadsMakeWayForTheEngineOnlyOnANodesOwnCores(Cores cores, String nicenessesAndPolicies) throws Exception {
         assumeTrue(
                 policyOfThisThread() == 0 && fieldOfThisThread(NICENESS_FIELD) <= 9,
                 "the tests run at a usual priority");
@@ -53,11 +54,11 @@ class SchedulerHintsTest {
                         "-cp",
                         System.getProperty("java.class.path"),
                         SchedulerHintsTest.class.getName(),
-                        Boolean.toString(hasOwnCores))
+                        cores.name())
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
 
-        assertThat(child.inputReader().readLine()).isEqualTo(expected);
+        assertThat(child.inputReader().readLine()).isEqualTo(nicenessesAndPolicies);
     }
 
     public static void main(String[] arguments) throws Exception {
@@ -65,11 +66,11 @@ class SchedulerHintsTest {
         var nicer = new StringJoiner(" ");
         for (String name : List.of("engine-1-1", "kafka-1-1", "bucket-1-1", "controller")) {
             var advised = new FutureTask<>(() -> {
-                new SchedulerHints(Boolean.parseBoolean(arguments[0])).giveToNewThreads();
-                return fieldOfThisThread(NICENESS_FIELD) - usual;
+                new SchedulerHints(Cores.valueOf(arguments[0])).giveToNewThreads();
+                return (fieldOfThisThread(NICENESS_FIELD) - usual) + "/" + policyOfThisThread();
             });
             Thread.ofPlatform().name(name).start(advised);
-            nicer.add(advised.get().toString());
+            nicer.add(advised.get());
         }
         System.out.println(nicer);
     }

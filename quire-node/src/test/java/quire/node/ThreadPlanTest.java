@@ -2,16 +2,18 @@ package quire.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import quire.node.SchedulerHints.Cores;
 import quire.node.config.Settings;
 import quire.pacing.Pace;
 
 class ThreadPlanTest {
     @Test
     void onlyANodeWithFewCoresOfItsOwnAlwaysRests() {
-        assertThat(ThreadPlan.of(Settings.DEFAULTS, 32, 2).alwaysRests()).isTrue();
-        assertThat(ThreadPlan.of(Settings.DEFAULTS, 4, 4).alwaysRests()).isFalse();
+        assertThat(ThreadPlan.of(Settings.DEFAULTS, 32, 2).cores()).isEqualTo(Cores.SHARED);
+        assertThat(ThreadPlan.of(Settings.DEFAULTS, 4, 4).cores()).isEqualTo(Cores.OWN);
         assertThat(ThreadPlan.of(Settings.DEFAULTS, 4, 4).pace()).isInstanceOf(LoadPace.class);
     }
 
@@ -26,8 +28,8 @@ class ThreadPlanTest {
     }
 
     @Test
-    void aNodeOnACrowdedMachineHasOneLoopForClients() {
-        assertThat(ThreadPlan.of(Settings.DEFAULTS, 32, 1).clientLoops()).isOne();
+    void aNodeOnACrowdedMachineHasOneLoopForClientsAndRestsLonger() {
+        assertThat(ThreadPlan.of(Settings.DEFAULTS, 32, 1)).returns(1, ThreadPlan::clientLoops).returns(Cores.CROWDED, ThreadPlan::cores).returns(new Pace.Fixed(Duration.ofMillis(4)), ThreadPlan::pace);
         assertThat(ThreadPlan.of(Settings.DEFAULTS, 32, 10).clientLoops()).isEqualTo(4);
     }
 
@@ -35,6 +37,6 @@ class ThreadPlanTest {
     void settingsComeFirst() {
         Settings chosen = Settings.DEFAULTS.with(Map.of("busy.turn.us", "0", "clients.threads", "9"));
 
-        assertThat(ThreadPlan.of(chosen, 1, 1)).isEqualTo(new ThreadPlan(9, 1, Pace.NO_RESTS));
+        assertThat(ThreadPlan.of(chosen, 1, 1)).isEqualTo(new ThreadPlan(9, 1, Pace.NO_RESTS, false));
     }
 }

@@ -63,7 +63,8 @@ public final class LocalNode {
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(layout.log(id).toFile()));
         builder.environment().put("JAVA_OPTS", javaOptions());
-        builder.environment().putIfAbsent("QUIRE_CORES", String.valueOf(shareOfCores()));
+        boolean isCrowded = layout.nodes() >= Runtime.getRuntime().availableProcessors();
+        builder.environment().putIfAbsent("QUIRE_CORES", String.valueOf(isCrowded ? 1 : shareOfCores()));
         try {
             Process started = builder.start();
             child = started;
