@@ -1,5 +1,5 @@
 # Flat throughput, measured again
-<!-- index: Measurements | 150,000 partitions gave 1.02 and 0.83 of the rate with 1,000, in one run each; a first attempt measured only cold nodes -->
+<!-- index: Measurements | 150,000 partitions gave 0.83 to 1.02 of the rate with 1,000, in single runs; thirty crowded nodes mostly measure their warm-up and the scheduler -->
 
 With 150,000 partitions, a cluster is to carry at least 0.75 of what it does with 1,000. Two independent pairs of runs of 0.3.0 gave 0.67 and 0.64: 843,000 against 1,255,000, and 931,000 against 1,457,000.
 
@@ -55,6 +55,42 @@ So these figures show when the nodes became warm, and nothing of partitions.
 
 - The very first run wasn't verified: 26,880 messages expired unread, with a retention of 4 s. None was lost or wrong.
 - `--connections 26` was a wrong guess. Tenants are dealt in turn both to clients and to nodes, so five clients reached only six nodes each.
+
+## With a thread for every loop
+
+Build `2e614fc1`, on an idle 32-core AMD EPYC virtual machine, one run each in this order. Holds lasted 15 s. Each case was allowed 280 or 300 s, and **two ran out of time while they were still climbing, before their verification.**
+
+```
+bin/compare --runs 1 --case quire:PARTITIONS -- --start-rate 200000 --ramp 35s --warmup 50s --growth 1.25 --probe 5s --duration 15s    # a million: --tenants 100000 --touch-all
+```
+
+| build | partitions | msgs/s | quiet ack p50; p99 there, ms | verified |
+|---|--:|--:|---|---|
+| 0.3.0 | 150,000 | 591,386 | 18; 47 | Its report was written, but the time limit hid its exit code |
+| `2e614fc1` | 150,000 | At least 354,650 | p99 43 | No |
+| The same, with `busy.turn.us=4000` and `clients.threads=1` | 150,000 | 576,980 | 22; 45 | Yes |
+| `2e614fc1` | 1,000 | 676,106 | 16; 48 | Yes |
+| `2e614fc1` | 1,000,000 | At least 346,014 | p99 45 | No |
+
+**No ratio follows from these.** The nearest are 0.98 of 0.3.0's rate, and 0.85 of the rate with 1,000 partitions, both for the third row, whose settings differ.
+
+- The cores were full at every rate, and the p99 hardly followed the rate. 0.3.0 missed its limit at 50,000 early in its search, and kept it at 591,000 three minutes later. With 150,000 partitions the new build's p99 was 37 to 53 ms from 61,000 to 354,000.
+  Two unlucky probes end a climb, and holds then rise only by 10% each. That is what used up the time. [Crowded nodes' threads](../decisions/threads-on-a-crowded-machine.md) were changed for this reason.
+- An earlier attempt, with `840036a7`, began at 450,000, and was void. Cold nodes of both builds missed it, and the search fell to about 56,000 before a probe passed. It now probes those rates again once one has.
+  With the optimising compiler's usual thresholds, one run there passed a probe of 362,000 within 140 s. Its generator and the next one's then died without a word, probably because runs that were cut short had left their data in memory.
+
+### What does cost more
+
+Twelve nodes shared eight cores at 250,000 msgs/s, which overloaded them, with 60,000 partitions and with 400. These are shares of all samples, from three nodes for 15 s, once.
+
+| | 60,000 | 400 | follows |
+|---|--:|--:|---|
+| Drafting checkpoints | 2.3% | 0.9% | The partitions written since the last one |
+| Surveying segments for what is retained | 2.0% | 0.8% | The partitions in the segment |
+| Rewriting segments | 3.3% | 2.3% | Not traced |
+| Serving fetch sessions | 4.2% | 3.4% | Probably the connections |
+
+That is about 4.5% in all. The first two are bounded by the messages written, which fall on more partitions. No work was found that visits idle ones.
 
 ## What is open
 
