@@ -16,4 +16,4 @@ One loop costs the front end 27% less at this load. We expected the engine to ga
 didn't.
 
 **Chosen.** The default is a loop for every two cores, and four at most, which suits a node that has its machine to itself.
-A node that finds its host crowded with other nodes gives all new connections to one loop (`LoopChooser`).
+A node with one core or less of a shared machine has one loop. It used to count the nodes at its address, [which misled it](several-nodes-on-a-machine.md).

@@ -1,0 +1,25 @@
+# Several nodes on a machine
+<!-- index: Commands and deployment | what already kept a machine's nodes apart, three places that didn't, and the loss of a whole machine -->
+
+**Problem.** One engine orders all of a node's writes, so a large machine is best used by several nodes. They fail together. Replicas were already placed by `--host`, but the rest had never been checked.
+
+| what | before | now |
+|---|---|---|
+| New, rebuilt and balanced replicas | On different hosts | The same |
+| Controllers | Spread over racks only. Founders 1, 2 and 3 on one machine stayed there | Over racks, and then hosts. `quire health` warns of a host that has most |
+| The door's two stand-ins for a node | Without racks, the next two ids, which were usually on its machine | On two other hosts. Its three watchers also begin on different ones |
+| Loops for clients | Four nodes, each confined to four cores, saw four nodes and four cores, and used one loop | The launcher's share of cores decides, and `LoopChooser` is gone |
+| systemd | One unit, with fixed ports | `quire@.service`, which refuses to start without its own disk |
+
+## Options
+
+- **Hosts before racks for controllers,** as for replicas. With three hosts in one rack and one in each of two others, that gives a rack three of five. Racks first gives no rack or host more than two.
+- **A setting that names the machine,** for pods, which each have their own host name. It would be a new stored field, and a machine lies in one zone, which `rack` already names. It wasn't built.
+- **Never rebuilding on a machine that has a copy.** With three machines and one lost, journals would stay at two copies, and stop at the next failure of a node or a disk. So they are rebuilt, as with racks, and spread again later.
+  The cost is that both copies behind an acknowledgement can meanwhile be on one machine, on different disks.
+
+## The test
+
+`MACHINE_LOST` freezes both nodes of the active controller's machine, among six on three, under the recorder's load. Once writes have resumed, it brings them back with empty disks. Two of the three founders begin on one machine.
+RUNS
+The nodes share one kernel, and differ only in their loopback addresses. No real machine was lost.
