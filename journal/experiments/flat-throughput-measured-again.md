@@ -58,7 +58,7 @@ So these figures show when the nodes became warm, and nothing of partitions.
 
 ## With a thread for every loop
 
-Build `2e614fc1`, on an idle 32-core AMD EPYC virtual machine, one run each in this order. Holds lasted 15 s. Each case was allowed 280 or 300 s, and **two ran out of time while they were still climbing, before their verification.**
+Build `92c344bd`, on an idle 32-core AMD EPYC virtual machine, one run each in this order. Holds lasted 15 s. Each case was allowed 280 or 300 s, and **two ran out of time while they were still climbing, before their verification.**
 
 ```
 bin/compare --runs 1 --case quire:PARTITIONS -- --start-rate 200000 --ramp 35s --warmup 50s --growth 1.25 --probe 5s --duration 15s    # a million: --tenants 100000 --touch-all
@@ -67,10 +67,10 @@ bin/compare --runs 1 --case quire:PARTITIONS -- --start-rate 200000 --ramp 35s -
 | build | partitions | msgs/s | quiet ack p50; p99 there, ms | verified |
 |---|--:|--:|---|---|
 | 0.3.0 | 150,000 | 591,386 | 18; 47 | Its report was written, but the time limit hid its exit code |
-| `2e614fc1` | 150,000 | At least 354,650 | p99 43 | No |
+| `92c344bd` | 150,000 | At least 354,650 | p99 43 | No |
 | The same, with `busy.turn.us=4000` and `clients.threads=1` | 150,000 | 576,980 | 22; 45 | Yes |
-| `2e614fc1` | 1,000 | 676,106 | 16; 48 | Yes |
-| `2e614fc1` | 1,000,000 | At least 346,014 | p99 45 | No |
+| `92c344bd` | 1,000 | 676,106 | 16; 48 | Yes |
+| `92c344bd` | 1,000,000 | At least 346,014 | p99 45 | No |
 
 **No ratio follows from these.** The nearest are 0.98 of 0.3.0's rate, and 0.85 of the rate with 1,000 partitions, both for the third row, whose settings differ.
 
