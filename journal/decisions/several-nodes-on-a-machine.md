@@ -21,5 +21,5 @@
 ## The test
 
 `MACHINE_LOST` freezes both nodes of the active controller's machine, among six on three, under the recorder's load. Once writes have resumed, it brings them back with empty disks. Two of the three founders begin on one machine.
-RUNS
+It passed in 24 s on a machine with cores to spare.
 The nodes share one kernel, and differ only in their loopback addresses. No real machine was lost.
