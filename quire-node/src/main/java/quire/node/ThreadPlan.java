@@ -39,12 +39,15 @@ record ThreadPlan(int clientLoops, int hotLoops, Pace pace, boolean isCrowded) {
         return new ThreadPlan(
                 clientLoops,
                 Math.clamp((ownCores + 1) / 4, 1, 4),
-                turnMicros < 0 ? new LoadPace(ownCores) : new Pace.Fixed(Duration.ofNanos(1000L * turnMicros)), isCrowded);
+                turnMicros < 0 ? new LoadPace(ownCores) : new Pace.Fixed(Duration.ofNanos(1000L * turnMicros)),
+                isCrowded);
     }
 
     /** A node that always rests is taken to share its cores with others. */
     SchedulerHints.Cores cores() {
         boolean alwaysRests = pace instanceof Pace.Fixed(Duration busyTurn) && busyTurn.isPositive();
-        return isCrowded ? SchedulerHints.Cores.CROWDED : alwaysRests ? SchedulerHints.Cores.SHARED : SchedulerHints.Cores.OWN;
+        return isCrowded
+                ? SchedulerHints.Cores.CROWDED
+                : alwaysRests ? SchedulerHints.Cores.SHARED : SchedulerHints.Cores.OWN;
     }
 }

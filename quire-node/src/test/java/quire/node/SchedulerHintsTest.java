@@ -44,7 +44,8 @@ class SchedulerHintsTest {
     /** It runs in a JVM of its own, since the advice goes to all of a process's threads and can't be taken back. */
     @ParameterizedTest
     @CsvSource({"OWN, 0/0 4/0 10/0 0/0", "SHARED, 0/0 0/0 0/0 0/0", "CROWDED, 0/3 0/3 0/0 0/0"})
-    void otherThreadsMakeWayForTheEngineOnlyOnANodesOwnCores(Cores cores, String nicenessesAndPolicies) throws Exception {
+    void otherThreadsMakeWayForTheEngineOnlyOnANodesOwnCores(Cores cores, String nicenessesAndPolicies)
+            throws Exception {
         assumeTrue(
                 policyOfThisThread() == 0 && fieldOfThisThread(NICENESS_FIELD) <= 9,
                 "the tests run at a usual priority");

@@ -29,7 +29,10 @@ class ThreadPlanTest {
 
     @Test
     void aNodeOnACrowdedMachineHasOneLoopForClientsAndRestsLonger() {
-        assertThat(ThreadPlan.of(Settings.DEFAULTS, 32, 1)).returns(1, ThreadPlan::clientLoops).returns(Cores.CROWDED, ThreadPlan::cores).returns(new Pace.Fixed(Duration.ofMillis(4)), ThreadPlan::pace);
+        assertThat(ThreadPlan.of(Settings.DEFAULTS, 32, 1))
+                .returns(1, ThreadPlan::clientLoops)
+                .returns(Cores.CROWDED, ThreadPlan::cores)
+                .returns(new Pace.Fixed(Duration.ofMillis(4)), ThreadPlan::pace);
         assertThat(ThreadPlan.of(Settings.DEFAULTS, 32, 10).clientLoops()).isEqualTo(4);
     }
 

@@ -141,16 +141,15 @@ public final class Settings {
             "The event loops that serve Kafka clients; 0 gives one for every two cores, and four at most. A node"
                     + " whose share of the machine is one core or less gets one."));
 
-    public static final Setting<Integer> BUSY_TURN_US = define(
-            Setting.integer(
-                    "busy.turn.us",
-                    -1,
-                    -1,
-                    10_000,
-                    "An event loop that has found several things to do rests until so many microseconds have passed, and then serves"
-                            + " all that came meanwhile. That saves CPU, and adds about three times as long to a write. -1 gives 2000 to"
-                            + " a node with two cores or fewer, or 4000 if its share of a machine is one or less."
- + " Others then rest only while they use over 60% of their cores, and up to 1000."));
+    public static final Setting<Integer> BUSY_TURN_US = define(Setting.integer(
+            "busy.turn.us",
+            -1,
+            -1,
+            10_000,
+            "An event loop that has found several things to do rests until so many microseconds have passed, and then serves"
+                    + " all that came meanwhile. That saves CPU, and adds about three times as long to a write. -1 gives 2000 to"
+                    + " a node with two cores or fewer, or 4000 if its share of a machine is one or less."
+                    + " Others then rest only while they use over 60% of their cores, and up to 1000."));
 
     /**
      * Spares applications creating their topics; that gain was not measured. It is off because a mistyped name would
