@@ -95,3 +95,8 @@ The node was cut after 16 s, and held 92% of a share 30 s after it had healed. N
 A node that nobody could dial was once demoted 4.3 s after a new controller took over, against under 0.5 s in most strikes. That fits the 3.5 s for which a link that clients fill is excused.
 A logged run on starved cores, with no limit on the network, showed one node report a queue three times. Its client's round trips were 10 to 13 ms long, but no byte was undelivered in any sample: the client had only been late to acknowledge.
 A connection now shows a queue only while it holds bytes. The four strikes of that run never met the delay itself, so the link between the two is inferred.
+
+A link that is really full is still seen. One of three nodes was limited to 100 Mbit/s with `tc`, and sixty `kcat` consumers joined over 30 s. Its samples then held up to 1 MB each, and it saw the queue 99 times in 55 s.
+No leader changed in either of two runs, and every message was verified. The median second's quiet p99 was 148 and 258 ms, since replies aren't paced.
+
+With the change, five strikes on cores for which threads waited 47 to 79% of the time stalled writes for 1.8 to 6.6 s. In one, the undiallable controller fenced a sound node in the same commit that demoted itself. That wasn't traced.
