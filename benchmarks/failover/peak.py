@@ -41,8 +41,8 @@ from .deployment import hook_library
 ZONES = 3
 PARTITIONS_PER_TENANT = 5
 CALM_SECONDS = 5
-THIRTY = """--nodes 30 --tenants 30000 --hot-tenants 60 --shared-connections --bucket --front-door --heap 1g --rate 30000
-  --steps calm:5,kill:7:5,freeze:8:8,zone:2:10,slow-disk:9:10:100,roll"""
+THIRTY = """--nodes 30 --tenants 30000 --hot-tenants 60 --shared-connections --bucket --front-door --heap 1g --rate 100000 --warmup 120
+  --steps calm:5,kill:7:5,freeze:8:8,zone:c:10,slow-disk:9:10:100,roll"""
 PROGRESS = re.compile(
     r" *\d+ s +([\d,]+) acked +[\d,]+ read +([\d,]+) waiting +p99 ms: quiet ack ([\d.]+), read ([\d.]+);"
     r" hot read ([\d.]+) +slowest ack (\d+)"
