@@ -21,4 +21,4 @@ engine as it is, not just the replication rules. Batching needs no timer: sendin
 seen all its input (`SendScheduler`), so they are immediate when idle and shared when busy.
 
 **The price** is a ceiling of one core's worth of replication for each node. A machine with many cores and a disk of
-several GB/s should run several nodes.
+several GB/s should run several nodes. [That was measured later](what-binds-the-engine.md#the-ceiling).

@@ -25,4 +25,4 @@ It also has a price. These are five openings each, in a new JVM on a busy machin
 **Chosen:** the pace stays. What it would do for a real disk, which it spares 35 small flushes a second, wasn't measured.
 
 **What was kept.** Appends are held back when 320 MiB wait for a checkpoint, where it was 192. At 720 MB/s a checkpoint took up to 214 ms and 184 MiB waited, so the old bound was about to cap the rate.
-States are encoded in a buffer that is used again, and frames are built in place. Those copies had been 30% of the engine's garbage and 9% of the storage thread's.
+States are encoded in a buffer that is used again, and frames are built in place. Those copies had been 21% of the engine's garbage and 9% of the storage thread's.

@@ -25,7 +25,7 @@ For one message with three copies and one consumer, outside the kernel and TLS:
 2. **A ring for each loop**, into which batches are copied. It ends the garbage, but keeps the copy, and one slow sender's half-arrived frame would block the ring. Not built.
 3. **Loans that the owner can end.** Chosen. A batch stays in the buffer that it came in, and then in the log's cache. An owner that needs its memory back first moves the batch to the heap.
    Forgetting a batch costs one copy. There is one `release`, at the commit, and all it allows is that the cache drops the bytes in its usual turn. A later read throws, and a link takes that as a lost message.
-4. **The same, but the flusher fills the cache** ([the patch](who-owns-a-batch.patch)). The engine only reserves addresses. A flush or a reader that meets an unfilled one fills it first.
+4. **The same, but the flusher fills the cache** ([merged later](#the-flusher-fills-it)). The engine only reserves addresses. A flush or a reader that meets an unfilled one fills it first.
 
 `BatchBytes.array()` stays, and copies. Cleaning, searches and forwarding use it, and none of them can keep another's memory that way.
 
@@ -45,8 +45,23 @@ The second profile also has [the end of rounds](working-in-rounds.md). Batches o
 
 Copies and checksums were 13.0% of that profile, and then 10.1%. TLS has about four of those points. The cache's filling has 1.5, gathering 1.6, frames 0.8, checksums 0.7 and fetches 0.6.
 
-**The flusher's filling isn't merged.** It takes 6% off the engine and saves nothing in all, and a node of four cores runs out of cores before its engine is full. It adds the copy to every flush, and a loan then lasts as long as
+**The flusher's filling wasn't merged then.** It takes 6% off the engine and saves nothing in all, and a node of four cores runs out of cores before its engine is full. It adds the copy to every flush, and a loan then lasts as long as
 the flush before it, so a slow disk would send batches to the heap again. Try it where one engine binds, on a real disk. It has carried load, but hasn't met the simulator, whose `WatchedStore` would have to wait for the filling.
+
+## The flusher fills it
+
+It was merged once the engine bound a node of seven cores. If 4 MiB are unflushed the engine still fills for itself, so a slow disk neither gets the copy nor uses the loans up.
+The simulator runs the filling in the flusher's task, and a planted bug flushes without it.
+
+| | engine | flusher | the node |
+|---|---|---|---|
+| The engine fills, at 130,000 on four cores | 0.587 (0.53-0.65) | 0.163 (0.15-0.18) | 2.49 (2.28-2.64) |
+| The flusher fills | 0.568 (0.54-0.59) | 0.185 (0.17-0.20) | 2.49 (2.31-2.67) |
+
+Those are the means and ranges of twelve turns of 2 s each, in one run. [At the ceiling](what-binds-the-engine.md#the-ceiling) the engine fell from 0.93 to 0.87 of a core, but the rate didn't rise beyond the noise. It hasn't been measured on a real disk.
+
+**Catching up** no longer passes through the engine's heap either. A committed entry's large batch was copied twice there, for each follower that was behind. Now the tail keeps its body's checksum, and the link reads it from the cache.
+Copies of partitions stay in the buffer that they arrive in, though their sender still reads each into one array. Neither was timed.
 
 ## Checksums
 
