@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.model.OffsetRange;
 import quire.model.Ticks;
@@ -29,8 +30,10 @@ final class AbortSearches {
     /** About 10 MiB. */
     private static final int MAX_IDLE_TRANSACTIONS = 200_000;
 
+    /** @param latest gives another state once the replica has been replaced by a copy, whose batches the reader then gets */
     private record Search(
             JournalView state,
+            Supplier<JournalView> latest,
             OffsetRange range,
             JournalTransactions.ScanReader reader,
             AbortIndex index,
@@ -52,7 +55,11 @@ final class AbortSearches {
 
     /** Any thread may call it. */
     CompletableFuture<Aborts> find(
-            JournalView state, OffsetRange range, Aborts.Patience patience, JournalTransactions.ScanReader reader) {
+            Supplier<JournalView> latest,
+            OffsetRange range,
+            Aborts.Patience patience,
+            JournalTransactions.ScanReader reader) {
+        JournalView state = latest.get();
         // In this order: if the batches are still there afterwards, no trim or cleaning had taken their aborts from the
         // index.
         AbortIndex index =
@@ -64,7 +71,7 @@ final class AbortSearches {
             List<Abort> listed = index.listedIn(range.from(), range.to());
             return WatchedFuture.completedFuture(listed.isEmpty() ? Aborts.NONE : new Aborts(listed));
         }
-        var search = new Search(state, range, reader, index, new WatchedFuture<>());
+        var search = new Search(state, latest, range, reader, index, new WatchedFuture<>());
         engine.execute(() -> start(search, patience));
         return search.result;
     }
@@ -115,7 +122,7 @@ final class AbortSearches {
     }
 
     private void onRead(Search search, AbortScan scan, @Nullable List<BatchBytes> batches) {
-        if (batches == null || batches.isEmpty() || !isIntact(search.state, search.range)) {
+        if (batches == null || batches.isEmpty() || !isIntact(search.latest.get(), search.range)) {
             fail(search.result, "the markers can't be read");
         } else {
             batches.forEach(batch -> scan.add(batch, search.range, search.index));

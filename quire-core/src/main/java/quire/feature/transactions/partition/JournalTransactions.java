@@ -53,7 +53,7 @@ public final class JournalTransactions implements JournalPart {
 
     /** See {@link quire.spi.Partitions#findAborts}. Any thread may call it, on a follower too. */
     public CompletableFuture<Aborts> findAborts(OffsetRange range, Aborts.Patience patience, ScanReader reader) {
-        return searches.find(journal.replica().state(), range, patience, reader);
+        return searches.find(() -> journal.replica().state(), range, patience, reader);
     }
 
     @Override
