@@ -15,10 +15,13 @@ final class WindowSize {
     private static final int STANDING_TICKS = 3;
 
     /**
-     * If quiet writes stay late for so long, though the window is soon at its least, busy tenants aren't the cause, and mustn't fall
-     * behind for good. So they get the usual size for twice as long, and then it is tried again.
+     * If quiet writes are late so often while the window is all but closed, busy tenants aren't the cause, and mustn't fall behind for
+     * good. The ticks needn't follow each other: on an uneven network, some are always on time.
      */
-    private static final int TRIAL_TICKS = 3 * Ticks.PER_SECOND;
+    private static final int VAIN_TICKS = Ticks.PER_SECOND;
+
+    /** They then keep at least the usual size for so long. */
+    private static final int RESPITE_TICKS = 30 * Ticks.PER_SECOND;
 
     private static final double CUT = 0.7;
     private static final double GROWTH = 1.125;
@@ -37,6 +40,8 @@ final class WindowSize {
     private final QuietDelay quietDelay;
     private int bytes;
     private int lateTicks;
+    private int vainTicks;
+    private int respiteTicks;
     private long releasedInTick;
     private double pathBytes;
 
@@ -83,9 +88,20 @@ final class WindowSize {
         };
         // Room that nobody uses would be the next flood's for nothing.
         int wanted = Math.clamp((long) (2 * pathBytes), usualBytes, maxBytes);
-        boolean isInVain = lateTicks % (3 * TRIAL_TICKS) >= TRIAL_TICKS;
-        bytes = isInVain ? usualBytes : Math.clamp((long) (factor * bytes), leastBytes, wanted);
+        bytes = Math.clamp((long) (factor * bytes), isClosingInVain() ? usualBytes : leastBytes, wanted);
         releasedInTick = 0;
         pathBytes *= FADING;
+    }
+
+    private boolean isClosingInVain() {
+        respiteTicks = Math.max(0, respiteTicks - 1);
+        if (bytes >= usualBytes) {
+            vainTicks = 0;
+        } else if (bytes < 2 * leastBytes
+                && quietDelay.verdict() == QuietDelay.Verdict.LATE
+                && ++vainTicks == VAIN_TICKS) {
+            respiteTicks = RESPITE_TICKS;
+        }
+        return respiteTicks > 0;
     }
 }
