@@ -7,7 +7,7 @@ import quire.model.budget.QuietDelay;
  * How much an {@link InFlightWindow} admits. No fixed size will do: where commits take 50 ms busy tenants need megabytes
  * to keep up, while on a full disk or CPU those same megabytes are what a quiet write would wait behind.
  *
- * <p>So it shrinks while quiet writes keep missing their {@linkplain QuietDelay aim}, and grows while they meet it.
+ * <p>So it shrinks while most quiet writes keep missing their {@linkplain QuietDelay aim}, and grows while they meet it.
  * See journal/decisions/holding-hot-tenants-back.md.
  */
 final class WindowSize {
@@ -78,7 +78,7 @@ final class WindowSize {
     }
 
     void tick() {
-        double factor = switch (quietDelay.verdict()) {
+        double factor = switch (quietDelay.verdictOnMost()) {
             case LATE -> ++lateTicks >= STANDING_TICKS ? CUT : 1;
             case UNKNOWN -> 1;
             case ON_TIME, IDLE -> {

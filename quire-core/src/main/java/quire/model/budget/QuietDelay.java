@@ -33,13 +33,17 @@ public final class QuietDelay {
     private int emptyTicks = IDLE_TICKS;
     private int commits;
     private int lateCommits;
+    private boolean wereMostLate;
     private boolean isAnyHeldBack;
     private boolean hasAvoidableQueue;
     private Verdict verdict = Verdict.IDLE;
 
-    /** As of the last tick. */
-    public Verdict verdict() {
-        return verdict;
+    /**
+     * As of the last tick, and late only if most commits were, as they are behind a queue. A late tenth may be the network's or the
+     * host's doing, which holding tenants back wouldn't change.
+     */
+    public Verdict verdictOnMost() {
+        return verdict == Verdict.LATE || verdict == Verdict.UNKNOWN ? (wereMostLate ? verdict : Verdict.ON_TIME) : verdict;
     }
 
     /**
@@ -68,6 +72,7 @@ public final class QuietDelay {
     Verdict tick() {
         if (commits > 0) {
             verdict = COMMITS_PER_LATE_ONE * lateCommits >= commits ? Verdict.LATE : Verdict.ON_TIME;
+            wereMostLate = 2 * lateCommits > commits;
             emptyTicks = commits = lateCommits = 0;
             if (!hasAvoidableQueue && ++busyTicks == HALF_MEMORY_TICKS) {
                 earlierFastestNanos = fastestNanos;

@@ -124,6 +124,17 @@ class InFlightWindowTest {
     }
 
     @Test
+    void staysOpenWhereTheNetworkMakesAThirdOfCommitsLateInMostTicks() {
+        var held = IntStream.range(0, 600).map(tick -> {
+            budget.onQuietCommit(4_000_000);
+            budget.onQuietCommit(tick % 10 == 0 ? 19_000_000 : 400_000_000);
+            return flood(1, _ -> 19);
+        });
+
+        assertThat(held.skip(100).min().orElseThrow()).isGreaterThan(4 * MIB);
+    }
+
+    @Test
     void aStallIsNotTakenForTheNorm() {
         flood(1, _ -> 2);
         flood(4, _ -> 200);
