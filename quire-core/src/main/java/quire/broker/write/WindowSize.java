@@ -98,7 +98,7 @@ final class WindowSize {
         if (bytes >= usualBytes) {
             vainTicks = 0;
         } else if (bytes < 2 * leastBytes
-                && quietDelay.verdict() == QuietDelay.Verdict.LATE
+                && quietDelay.verdictOnMost() == QuietDelay.Verdict.LATE
                 && ++vainTicks == VAIN_TICKS) {
             respiteTicks = RESPITE_TICKS;
         }
