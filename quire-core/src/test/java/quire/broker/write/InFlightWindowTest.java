@@ -75,7 +75,16 @@ class InFlightWindowTest {
 
         var held = IntStream.range(0, 400).map(_ -> flood(1, _ -> 60));
 
-        assertThat(held.filter(bytes -> bytes >= 2 * MIB).count()).isBetween(240L, 300L);
+        assertThat(held.filter(bytes -> bytes >= 2 * MIB).count()).isBetween(350L, 390L);
+    }
+
+    @Test
+    void thatHoldsThoughSomeTicksAreOnTime() {
+        flood(10, _ -> 2);
+
+        var held = IntStream.range(0, 400).map(tick -> flood(1, _ -> tick % 10 == 0 ? 2 : 60));
+
+        assertThat(held.filter(bytes -> bytes >= 2 * MIB).count()).isBetween(350L, 390L);
     }
 
     @Test
