@@ -43,7 +43,9 @@ public final class QuietDelay {
      * host's doing, which holding tenants back wouldn't change.
      */
     public Verdict verdictOnMost() {
-        return verdict == Verdict.LATE || verdict == Verdict.UNKNOWN ? (wereMostLate ? verdict : Verdict.ON_TIME) : verdict;
+        return verdict == Verdict.LATE || verdict == Verdict.UNKNOWN
+                ? (wereMostLate ? verdict : Verdict.ON_TIME)
+                : verdict;
     }
 
     /**
