@@ -13,6 +13,7 @@ import quire.feature.queues.SqsDesk;
 import quire.feature.queues.SqsResult;
 import quire.feature.queues.SqsTopics;
 import quire.feature.tiering.SimulatedBucket;
+import quire.model.Ticks;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
@@ -76,11 +77,14 @@ class SqsInBucketTest extends QueueStory {
 
     private SqsAnswer receive() {
         var wanted = new SqsDesk.Wanted(10, 1000, HIDDEN_MILLIS, 0);
-        return cluster.await(queue.leader()
+        var answer = queue.leader()
                 .broker()
                 .service(SqsDesk.class)
                 .receive(queue.topic(), wanted, () -> SqsResult.OK)
-                .answer());
+                .answer();
+        // A receive is tried again for ten seconds, and refused at the next tick.
+        cluster.runUntil(answer::isDone, ofSeconds(10).plusMillis(2 * Ticks.MILLIS));
+        return answer.join();
     }
 
     private static List<Long> offsetsIn(SqsAnswer answer) {
