@@ -101,9 +101,11 @@ final class PreferredLeaderRestorer {
                 && preferred.health() == NodeHealth.HEALTHY;
     }
 
+    /** A node that is still taking on its replicas copies nothing yet, and answers too slowly to lead. */
     private boolean canRestore(JournalRow row, Topology topology) {
         return topology.node(row.preferredLeader()) instanceof NodeInfo preferred
                 && detector.isTrusted(preferred)
-                && row.inSync().contains(preferred.member());
+                && row.inSync().contains(preferred.member())
+                && !(detector.isCold(preferred) && topology.isCatchingUp(preferred.id()));
     }
 }
