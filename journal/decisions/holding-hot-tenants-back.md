@@ -24,13 +24,15 @@ Other work shared the host, which made one core's speed vary about twofold. The 
 - **Nothing was added before decryption.** A hot write's median wait for the window was under 5 ms, since clients have few requests in flight. The backlog stays in them, and request memory stops those that send more.
 
 With that, on a calmer host, the median second's p99 was 65 ms and the worst 132, against 25 when calm. The nodes carried 449,000 a second, and no share was cut.
-**That doesn't show the window's gain:** quiet writes were on time for most of that surge, so it was mostly open. The cluster then counted as full for only 11 s, and 24 partitions moved.
+That was before most commits had to be late, and wasn't repeated since. The medians above are under the aim, so the window would now seldom close for want of CPU alone.
+**Nor does it show the window's gain:** quiet writes were on time for most of that surge, so it was mostly open. The cluster then counted as full for only 11 s, and 24 partitions moved.
 
 ## Options, and wrong guesses
 
 | option | verdict |
 |---|---|
-| The aim alone | On three nodes of one core, quiet writes were late with no surge. A window of 256 KiB then carried less than the steady load, and they stayed late. Hence the pause after 3 s in vain |
+| The aim alone | On three nodes of one core, quiet writes were late with no surge. A window of 256 KiB then carried less than the steady load, and they stayed late. Hence the respite after closing in vain |
+| Closing for a late tenth of quiet writes, with a respite only after 30 late ticks in a row | Built first, and wrong. On six separate machines commits had a p50 of 19 ms and a p99 of 400, whatever the load. Most ticks were late, but never 30 in a row, so the window stayed nearly closed. 260,000 of 300,000 a second were carried while cores idled. With a respite that counts ticks in all, everything was carried. Now most of a tick's commits must be late, too |
 | A floor of twice the usual rate | By argument: that rate is unknown after a start, a move or an outage, which is when a backlog must be made up |
 | Learning the delay at the least size | That was the old rule |
 | Closing the gate for large batches in quiet journals too | Built first. A quiet tenant's batch of 64 KiB then took turns with a flood's |
