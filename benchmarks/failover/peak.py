@@ -9,7 +9,7 @@ Each prints a line for its duration, and a fault prints another for the time unt
 quiet tenants' p99 is over 50 ms to the acknowledgement or 100 ms to the consumer, or hot tenants' is over 1 s.
 Take the rate as 65% of what `benchmarks/service` sustains with the same nodes. Exits 0 if every message was verified.
 
---thirty stands for the whole service on one machine, at a rate that 24 cores can carry:
+--thirty stands for the whole service on one large machine:
 
   {thirty}
 """

@@ -47,6 +47,8 @@ With all three changes, nodes that were starved, late at every tick and sent abo
 `HandoverThrottle` waited a minute for a node that was behind, an hour if it copied 4 MiB a second, and five seconds if it was late. Now a node gets nothing while it copies at all, and
 otherwise one journal in five seconds while it is behind or late. That removes three constants, and no node leads because an hour has passed.
 
+**What went wrong.** The minute had also covered a node that is still taking on very many replicas, which is behind and copies nothing. `LargeStartTest` caught that, and such a node now gets no journal.
+
 ## The loops that stay
 
 Each was switched off with [this patch](a-gentle-return.patch), which also holds the measurements. They run the real classes on simulated time, so they show the mechanism, and no real node's delay.
@@ -62,6 +64,15 @@ Each was switched off with [this patch](a-gentle-return.patch), which also holds
 The budget limits a kind of work as a whole, so it can't say who within that kind goes first, and it never slows producers.
 
 Pacing whenever the link is full, without `RejoinPace`'s turns, brought the follower back sooner: after 13 and 17 s. But a follower with a narrow link of its own then left 132 of 200 writes waiting, where none had.
+
+## Not measured
+
+None of these changes has been timed on an idle machine. That leaves open whether a rolling restart now has under a fifth of its seconds bad, the return after three minutes, and `--thirty`, which has only been run with three nodes.
+The return after three minutes needs about 85 GB of memory, and 35 GB in `DIR`:
+
+```
+bin/failover peak --nodes 3 --node-cores 4 --tenants 3000 --hot-tenants 6 --rate 150000 --retention 200s --patience 200 --on-disk DIR --steps calm:5,kill:3:180
+```
 
 ## The door's watchers
 
