@@ -15,7 +15,7 @@ Nothing may visit an idle tenant, and on this machine one more cold object costs
 | Time throttled | The union of the waits that an account's connections are given | Two comparisons, unless it must wait |
 | Partitions | The rates that balancing keeps of those above 32 KiB a second, ranked when a status is asked for | Nothing |
 
-The cost was worked out from this table, and not measured by itself.
+In one CPU profile of a node at its true share (`benchmarks/service --with tls,tenants,groups --rate 50000`), these classes had 46 of 31,021 samples, or 0.15%. Most are the ranking of writers, which was there before. Nobody was throttled or asking for a status, and there was no timed comparison.
 
 Not chosen:
 - **Bytes by partition, and latency by tenant.** Each needs another look-up for every batch. So a partition is ranked by balancing's cost, which adds 1 KiB a batch, and a tenant isn't shown its own latency.
