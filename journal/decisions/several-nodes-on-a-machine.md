@@ -21,5 +21,5 @@
 ## The test
 
 `MACHINE_LOST` freezes both nodes of the active controller's machine, among six on three, under the recorder's load. Once writes have resumed, it brings them back with empty disks. Two of the three founders begin on one machine.
-It passed in 24 s on a machine with cores to spare.
+On four cores, which it keeps full, three runs passed in 31 s each, with longest stalls of 3.1, 3.2 and 3.2 s of the 10 allowed. With `controller.replace.seconds=0` the controllers stay put, and it fails.
 The nodes share one kernel, and differ only in their loopback addresses. No real machine was lost.
