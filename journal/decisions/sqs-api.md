@@ -43,3 +43,4 @@ Each is one run on shared cores.
 | Simulated seeds 30000001 to 30000150, of which 45 had all features at once | None failed |
 | `bin/faults --sqs --together --bucket`, four nodes, seed 1: nine faults, 2,059 confirmed sends beside 84,320 writes | Every promise held |
 | The same with `--racks` and nine other faults, seed 2, while the nodes waited twelve times as long for a CPU as they ran | Nothing was lost or wrong, but **`WRITES_RESUME` broke:** writes stalled for up to 24 s, and for 12 s before the first fault |
+| That seed once more, with waits of eight times as long | Every promise held, and the longest stall was 6.6 s |

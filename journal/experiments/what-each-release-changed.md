@@ -9,6 +9,7 @@
 
 **Clients**
 
+- A leader that had been deposed while it served a `read_committed` fetch of a compacted topic could show an aborted message.
 - When thousands of tenants read old messages at once, their other requests, and other consumers, no longer wait for those reads.
 - kafkajs no longer loses messages in a rolling restart, [with rare exceptions](../../docs/reference/known-issues.md#kafkajs-can-drop-part-of-a-send), and isn't taken for Sarama outside transactions.
 - Balancing no longer reorders, stalls or ends clients that Quire doesn't know, such as Platformatic's.
