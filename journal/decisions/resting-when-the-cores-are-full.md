@@ -39,12 +39,41 @@ So the same rests lengthen the median by half where cores idle, and shorten it b
 | Always, or never | Each loses one of the tables above |
 | In proportion to the turn's own work, or above some use of the loop's own core | Not built. A few callers that wait for each reply would be slowed while other cores idle |
 | When the engine waits for a core | Not built. Rests nearly halve that wait, so the signal would swing |
-| **By the part of its cores that the process used in the last second** | Chosen (`LoadPace`): none up to 60%, and 1 ms from 75%. Rests save less than that span, so it settles |
+| **By the part of its cores that the process used in the last second** | Chosen (`LoadPace`): none up to 60%, and 1 ms from 75%. Hot links take twice that. Rests save less than that span, so it settles |
 
 [An earlier pace](fewer-wake-ups.md) went by the whole machine's load. It left with the rounds, whose fault was their guests and not their rests. `quire_node_busy_turn_seconds` shows the present value.
 A node whose cores are taken by other processes doesn't see that, and rests no sooner.
 
+## As built, with everything on
+
+`benchmarks/service --rate 165000 --warmup 54 --seconds 30`, alternately, on a 32-core virtual machine that ran nothing else. The later build also has scratch buffers, and its hot links still rested for 1 ms.
+**Its host took CPU in four runs of six, so only the last pair says anything.** Every run that ended verified its messages.
+
+| build | the host took | carried of 495,000 | µs a message | the engine ran; waited | wakings a second | quiet p50; p99, ms | hot read p99, s |
+|---|--:|--:|--:|---|--:|---|--:|
+| Before | Very much | It failed to run | | | | | |
+| After | 5.4% | 428,427 | 26.4 | 0.55; 0.19 | 4,964 | 27; 104 | 25 |
+| Before | 1.4% | 490,407 | 21.4 | 0.64; 0.21 | 7,674 | 20; 223 | 28 |
+| After | 4.0% | 461,724 | 22.1 | 0.55; 0.20 | 5,231 | 25; 129 | 30 |
+| **Before** | 0.0% | all | 20.9 | 0.67; 0.20 | 8,848 | 10.8; 63 | 0.9 |
+| **After** | 0.0% | all | 20.5 | 0.57; 0.15 | 5,890 | 13.1; 55 | 1.4 |
+
+So the engine gains 15%, and the node 2%. Neither build met the limits at that rate. Client loops and hot links gain nothing there, since their turns already last over 1 ms: they wait for a core half as long as they run.
+
+At the true share nodes use 46% of their cores, and don't rest. With TLS, tenants and groups the quiet p50 was 1.7 ms and the p99 7.2, in one run. Waking other loops only at the end of a turn changed neither there, and nor did pinning.
+
+## Other ways to get a core
+
+The same method, at 100,000 on three cores, with the pace as built and eight turns each.
+
+| | client loops waited for a core | p50 | p99 | verdict |
+|---|--:|--:|--:|---|
+| As built | 0.33 | 4.9 | 17 | |
+| Storage and the compiler at `SCHED_IDLE` | 0.27 | 4.5 | 14 | Within the noise, and a busy neighbour would stop them |
+| Client loops as urgent as the engine | 0.30 | 5.0 | 19 | No gain |
+| The engine and each client loop pinned | 0.21 | 3.7 | 12 | The best, in two runs of two. Not built: two nodes that were given the same cores would pin their engines to one |
+
 ## What a rest must not cap
 
-The first prototype halved the hot rate. Links were read once in a turn, 128 KiB at most, which is Netty's default and had gone unnoticed. That was also why [an earlier trial](a-thread-for-every-loop.md#crowded-nodes) fell behind,
+The first prototype halved the hot rate. Links were read once in a turn, 128 KiB at most, which is Netty's default and had gone unnoticed. That was probably also why [an earlier trial](a-thread-for-every-loop.md#crowded-nodes) fell behind,
 and it held crowded nodes to 64 MB/s on each link. Links are now read up to four times in a turn, and hot ones eight. A loop also never rests while it has tasks, and the reading of its sockets counts towards its turn.
