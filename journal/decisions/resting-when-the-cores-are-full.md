@@ -39,14 +39,14 @@ So the same rests lengthen the median by half where cores idle, and shorten it b
 | Always, or never | Each loses one of the tables above |
 | In proportion to the turn's own work, or above some use of the loop's own core | Not built. A few callers that wait for each reply would be slowed while other cores idle |
 | When the engine waits for a core | Not built. Rests nearly halve that wait, so the signal would swing |
-| **By the part of its cores that the process used in the last second** | Chosen (`LoadPace`): none up to 60%, and 1 ms from 75%. Hot links take twice that. Rests save less than that span, so it settles |
+| **By the part of its cores that the process used in the last second** | Chosen (`LoadPace`): none up to 60%, and 1 ms from 75%. Rests save less than that span, so it settles. All loops share it: 2 ms for hot links, as in the tables, wasn't compared with 1 |
 
 [An earlier pace](fewer-wake-ups.md) went by the whole machine's load. It left with the rounds, whose fault was their guests and not their rests. `quire_node_busy_turn_seconds` shows the present value.
 A node whose cores are taken by other processes doesn't see that, and rests no sooner.
 
 ## As built, with everything on
 
-`benchmarks/service --rate 165000 --warmup 54 --seconds 30`, alternately, on a 32-core virtual machine that ran nothing else. The later build also has scratch buffers, and its hot links still rested for 1 ms.
+`benchmarks/service --rate 165000 --warmup 54 --seconds 30`, alternately, on a 32-core virtual machine that ran nothing else. The later build also has scratch buffers.
 **Its host took CPU in four runs of six, so only the last pair says anything.** Every run that ended verified its messages.
 
 | build | the host took | carried of 495,000 | µs a message | the engine ran; waited | wakings a second | quiet p50; p99, ms | hot read p99, s |
