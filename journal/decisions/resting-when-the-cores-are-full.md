@@ -58,7 +58,7 @@ A node whose cores are taken by other processes doesn't see that, and rests no s
 | **Before** | 0.0% | all | 20.9 | 0.67; 0.20 | 8,848 | 10.8; 63 | 0.9 |
 | **After** | 0.0% | all | 20.5 | 0.57; 0.15 | 5,890 | 13.1; 55 | 1.4 |
 
-So the engine gains 15%, and the node 2%. Neither build met the limits at that rate. Client loops and hot links gain nothing there, since their turns already last over 1 ms: they wait for a core half as long as they run.
+So the engine gains 15%, and the node 2%. Neither build met the limits at that rate. Client loops and hot links gain nothing there, probably since waiting for a core already makes their turns long.
 
 At the true share nodes use 46% of their cores, and don't rest. With TLS, tenants and groups the quiet p50 was 1.7 ms and the p99 7.2, in one run. Waking other loops only at the end of a turn changed neither there, and nor did pinning.
 

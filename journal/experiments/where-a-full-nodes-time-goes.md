@@ -6,9 +6,9 @@ The build is `85aed6ac`, so later changes to storage and the bucket are missing.
 
 | | 50,000 a node, no bucket | 165,000, everything on | the floor at 165,000 |
 |---|--:|--:|--:|
-| Client loops | 0.69 | 1.16 | 0.65 |
+| Client loops | 0.69 | 1.16 | 0.68 |
 | The engine | 0.59 | 0.57 | |
-| Hot links | 0.26 | 0.55 | 0.45 |
+| Hot links | 0.26 | 0.55 | 0.47 |
 | The bucket's threads | | 0.47 | |
 | Storage; the flusher | 0.09; 0.14 | 0.30; 0.24 | |
 | The compiler; groups; the rest | 0.07; 0.03; 0.02 | 0.12; 0.04; 0.05 | |
