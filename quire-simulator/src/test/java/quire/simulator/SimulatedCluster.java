@@ -397,7 +397,9 @@ public final class SimulatedCluster {
             chores.run();
             return complaint.get().isEmpty();
         };
-        if (!world.runUntil(content, 200 * World.MILLI, World.micros(limit))) {
+        // At one pace, every look can fall just when a workload's timer has given a node something to do.
+        long half = World.micros(limit) / 2;
+        if (!world.runUntil(content, 200 * World.MILLI, half) && !world.runUntil(content, 125 * World.MILLI, half)) {
             throw world.violation(
                     "%d s after the faults ended, %s; %s",
                     limit.toSeconds(), complaint.get().orElse(""), describe());
