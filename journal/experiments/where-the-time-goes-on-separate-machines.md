@@ -98,3 +98,41 @@ The one lever that the table shows for Quire is to wake fewer threads for each c
 
 A third set was no better, so only the relay ran on it. At 300,000 its quiet p50 was 28 to 46 ms and its p99 750 to 790, by generator. Hosts took 0.15 to 1.8 cores of each machine's six.
 A minute later, at under a quarter of that traffic, they took 0.2 to 3.0, and from other machines. So the loss isn't caused by our load, and choosing among machines wouldn't cure it.
+
+## Six nodes on which the relay keeps up
+
+A fourth set lost 0.1 to 1.9 cores a machine to its hosts, and the relay carried all 300,000 a second. So this is the first fair comparison. The rows are in the order in which they ran, each once, for 60 s unless it says otherwise.
+Every message of Quire's was verified.
+
+| | carried | quiet ack p50; p99, ms | hot read p99, s |
+|---|--:|---|--:|
+| Relay, 25 s; two generators of five started too late | 185,000 | 13; 101 | 0.2 |
+| 248087ea, whose [window](../decisions/holding-hot-tenants-back.md) closed for a late tenth of quiet writes | **261,000** | 25; 103 | **36** |
+| With a respite of 30 s once closing has proved vain | all | 24; 130 | 1.8 |
+| With that, and closing only when most are late. Restarted on the same data; the first 60 s | 286,000 | the median second's p99 was 147 | **17** |
+| Relay, 30 s | all | 13; 112 | 0.2 to 0.4 |
+| **The same build of Quire, on new data** | all | **20; 92** | **0.4** |
+
+So at its best Quire's p99 is 0.8 of the relay's, and its median 1.6 times, where the bar is 1.3. Neither meets 50 ms here.
+
+| the last row's nodes, but for one whose record wasn't fetched | median | highest |
+|---|--:|--:|
+| Cores computing; in the kernel, with the tunnels | 1.3; 2.2 | 1.5; 2.2 |
+| Cores idle; taken by the host | 2.2; 0.3 | 2.2; 0.8 |
+| The node's threads ran; waited for a core, in cores | 1.7; 2.0 | 1.9; 2.4 |
+| The engine ran; waited for a core | 0.38; 0.33 | 0.41; 0.38 |
+| The disk was busy | 0.25 | 0.26 |
+| Flush p50; p99, ms | 0.6; 5 | 0.9; 7 |
+| Commit p50; p99, ms | 14; 67 | 15; 98 |
+
+**The machines wait.** A commit takes 23 times as long as a flush, and threads wait for a core longer than they run, beside the tunnels' threads. The machines differ little, so no one of them is the tail.
+
+**Two of Quire's own cures did harm.**
+
+- **The window.** Quiet writes were late whatever hot tenants did, so it stayed nearly closed. When the quiet writes ended, the backlog drained at twice the offered rate. That is fixed.
+- **Shares.** In the fourth row, two nodes were called later than their peers every 6 s, until they had 7 and 8% of a share. They then had the *fastest* commits, 13 and 14 ms against 19 to 26, and the most idle cores.
+  The other four sent 195 to 243 MB/s each through their tunnels, and fell behind. **That isn't fixed.** By reading, a follower is judged against the other follower of the same entries, so a longer path or a host's pauses count
+  as weakness, and nothing notices that shedding hasn't helped. The first and last rows had such verdicts too, for shorter times.
+
+**Faults,** in the fourth row's next 155 s. One node was killed for 5 s, and three were stopped and started in turn; two more were still waiting until that was safe. Nothing was lost.
+Hot writes waited up to 19 s, but their backlog was 15 s before the kill. One generator's quiet p99 was 8.9 s in a second soon after it.
