@@ -31,5 +31,8 @@ Each was switched on and off every 2.2 s within one run of `benchmarks/service -
 Its client loops took 0.85 of a core, against 0.81 and 0.84, and its hot links the same as the others'. **So the gain is about 3% of the client loops, and 1% of the node.**
 On full cores, with a bucket at 165,000 a node, one pair of runs showed none: 1.16 of a core both times. Threads then take cores from each other so often that little stays warm between turns.
 
+A third class of buffer may keep the compiler from inlining. At 130,000 with everything on, three nodes of one cluster each had one way. Client loops took 0.92 of a core as built, 0.91 with scratch buffers of the pool's class,
+and 0.87 with the links on that kind of pool too. Nodes differ by 0.03 anyway, and that pool keeps chunks of 4 MiB, so the last needs more runs and a trial on a small heap. Neither is merged.
+
 Two smaller changes ask something warm first: an account remembers that it has no debt, and a share of memory asks its pool whether anybody waits.
 Those look-ups were 4% of the client loops in the profile. They weren't timed alone, since that is within the noise.

@@ -21,6 +21,18 @@ The build is `85aed6ac`, so later changes to storage and the bucket are missing.
 **The floor** is what would be left if Java cost nothing: the part of a profile at 130,000 that is in the kernel, in BoringSSL and in other native code, copies included.
 That is 18 of the client loops' 31 points, and 10 of the hot links' 12. The [roofline](../../benchmarks/roofline) is far lower, since it times warm sockets and warm memory.
 
+## Before and after, at 130,000
+
+Everything was on, with a profiler for part of each run and MinIO on two cores. These are **single runs two hours apart, and the machine was busier in the first**. The second also has the cheaper storage and uploads,
+and [three trials](../decisions/buffers-that-stay-in-the-cache.md#options) that made no clear difference: longer rests for hot links, and two kinds of buffer. Every message was verified.
+
+| | client loops | engine | hot links | bucket | storage | flusher | the process | µs a message | quiet p50; p99, ms |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| `840036a7` | 0.96 | 0.65 | 0.38 | 0.29 | 0.25 | 0.25 | 2.90 | 22.3 | 8.06; 41.0 |
+| `1ca471f0` | 0.90 | 0.58 | 0.35 | 0.24 | 0.16 | 0.21 | 2.54 | 19.5 | 5.12; 28.2 |
+
+A node then made 103,000 system calls and 10,700 wakings a second, or 0.8 and 0.08 for each message. The calls weren't told apart by kind.
+
 ## Requests, not bytes
 
 At 130,000 a node serves about 12,000 requests a second. The generator counts the writes and fetches in all, and the split is worked out from its settings.
