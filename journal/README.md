@@ -32,6 +32,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [reading-from-followers](decisions/reading-from-followers.md): A follower catches up to a point that its leader has confirmed before it looks, and refers consumers back instead of refusing
 - [refusing-a-listing](decisions/refusing-a-listing.md): how a stale node says "I don't know"
 - [request-order](decisions/request-order.md): which of a connection's requests may run together
+- [self-service-and-who-is-busy](decisions/self-service-and-who-is-busy.md): Tenants help themselves, and operators see who is busy
 - [sqs-api](decisions/sqs-api.md): a receive commits "hidden until then", so there are no locks; any node answers, on its client port
 - [stored-bytes-for-the-cluster](decisions/stored-bytes-for-the-cluster.md): counting a tenant's bytes without visiting idle tenants
 - [tenant-ids](decisions/tenant-ids.md): why a new tenant sees nothing of a deleted one that had its name
@@ -51,6 +52,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Commands and deployment
 
 - [no-more-cluster-version-1](decisions/no-more-cluster-version-1.md): Older data opens by a full stop, and no node is registered until the version has risen
+- [several-nodes-on-a-machine](decisions/several-nodes-on-a-machine.md): what already kept a machine's nodes apart, three places that didn't, and the loss of a whole machine
 
 ### Hostile tenants and strangers
 
@@ -101,6 +103,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ### Replication and health
 
+- [a-gentle-return](decisions/a-gentle-return.md): what a bad second consists of, a floor that outruns all of a node's journals, and which loops stay
 - [one-budget-for-background-work](decisions/one-budget-for-background-work.md): catching up, backlogs and uploads give way to one fixed aim, and each has a floor
 
 ### Restarts
@@ -138,6 +141,8 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [sampling-and-crowds-in-the-bucket](decisions/sampling-and-crowds-in-the-bucket.md): four random blocks every ten minutes, deflated manifests, and first records before read-ahead
 - [sharing-the-last-of-a-disk](decisions/sharing-the-last-of-a-disk.md): who is refused first as the disks fill
 - [state-machines-on-a-journal](decisions/state-machines-on-a-journal.md): A feature brings its own kinds of entry and a numbered section, and producers prove it
+- [the-buckets-last-costs](decisions/the-buckets-last-costs.md): one GET for a proof and a derived checksum; the rest is near the floor of TLS and the kernel
+- [the-pace-of-checkpoints](decisions/the-pace-of-checkpoints.md): a third as many checkpoints saved no CPU and lengthened a restart, so the pace stays
 - [upkeep-of-a-large-store](decisions/upkeep-of-a-large-store.md): erasing in place, and scrubbing and sorting at rates that follow the store
 - [uploading-and-evicting](decisions/uploading-and-evicting.md): one local start for all replicas, a map without overlaps, and a queue of retired objects inside the map
 
@@ -190,16 +195,20 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-thread-for-every-loop](decisions/a-thread-for-every-loop.md): rounds and guest loops are gone; hot loops also encode; crowded nodes take a fixed rest
 - [a-window-that-sizes-itself](decisions/a-window-that-sizes-itself.md): how much one tenant may have uncommitted
 - [backlogs-and-the-event-loop](decisions/backlogs-and-the-event-loop.md): why a replay delayed its neighbours
+- [buffers-that-stay-in-the-cache](decisions/buffers-that-stay-in-the-cache.md): a small request is about 300 misses of the cache; scratch buffers save the client loops only about 3%
 - [cheaper-background-work](decisions/cheaper-background-work.md): searches of the index, shared confirmations, shorter checkpoints and fewer surveys
 - [event-loops-per-node](decisions/event-loops-per-node.md): how many event loops serve clients
 - [fewer-wake-ups](decisions/fewer-wake-ups.md): resting between turns when the machine is short of CPU
 - [giving-memory-back](decisions/giving-memory-back.md): shrinking the heap of an idle node
-- [holding-hot-tenants-back](decisions/holding-hot-tenants-back.md): a small window spares quiet tenants but costs a third of the ceiling; turns at reading gained nothing. Neither is in the product
+- [holding-hot-tenants-back](decisions/holding-hot-tenants-back.md): one window size follows the fixed aim; in a surge quiet writes wait for a core, so only a window of a batch or two helps
 - [less-inlining](decisions/less-inlining.md): so that a new node spends its CPU on clients, not on compiling
 - [one-engine-thread](decisions/one-engine-thread.md): one thread for all of a node's journals
 - [pacing-bulk-bytes](decisions/pacing-bulk-bytes.md): keeping hot journals out of the queue on a full link
+- [resting-when-the-cores-are-full](decisions/resting-when-the-cores-are-full.md): a node's loops rest for up to 1 ms once it uses over 60% of its cores; no fixed rest suits both loads
 - [shortening-the-tail](decisions/shortening-the-tail.md): long turns were traced to checkpoints, shedding and the kernel's scheduler; each is now spread out or asked to wait
 - [starved-nodes-and-rounds](decisions/starved-nodes-and-rounds.md): a node measures its wait for a core outside rounds too; profiles of thirty nodes, single messages and bulk
+- [threads-on-a-crowded-machine](decisions/threads-on-a-crowded-machine.md): a node with one shared core or less rests for 4 ms, and its threads don't interrupt each other
+- [what-binds-the-engine](decisions/what-binds-the-engine.md): seven cores lead 310,000 messages a second; the engine pays by the batch, in cache misses, and several nodes gain more than several engines could
 - [what-the-slowest-writes-wait-for](decisions/what-the-slowest-writes-wait-for.md): first G1's marking cycles, and then a core for the engine; G1 stays, and other threads become nicer
 - [who-owns-a-batch](decisions/who-owns-a-batch.md): large batches stay off the heap, in memory that its owner can take back; half the garbage, and 2% of the CPU
 - [working-in-rounds](decisions/working-in-rounds.md): a busy node flushes once in 0.9 ms, and whole client loops move onto the engine's thread while it has time
@@ -222,10 +231,11 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [each-pacing-loop-on-and-off](experiments/each-pacing-loop-on-and-off.md): rounds and guest loops earn their place; the backlog's pace showed no gain; no request stands out against 27be2b82
 - [failover-with-the-pool](experiments/failover-with-the-pool.md): a benchmark that waited for empty journals, and stalls before and after partitions could move
 - [figures-for-moving-partitions](experiments/figures-for-moving-partitions.md): balance, delay at the target and a full link, with the runs that missed
-- [flat-throughput-measured-again](experiments/flat-throughput-measured-again.md): 150,000 partitions gave 1.02 and 0.83 of the rate with 1,000, in one run each; a first attempt measured only cold nodes
+- [flat-throughput-measured-again](experiments/flat-throughput-measured-again.md): 150,000 partitions gave 0.83 to 1.02 of the rate with 1,000, in single runs; thirty crowded nodes mostly measure their warm-up and the scheduler
 - [idle-tenants](experiments/idle-tenants.md): commits that change nothing, empty polls, and the tick of an idle journal
 - [journals-per-node](experiments/journals-per-node.md): leading 3, 10 or 30
 - [many-groups-producers-and-monitors](experiments/many-groups-producers-and-monitors.md): 30,000 committing groups through kills, millions of passing producers, and a monitor of every partition
+- [neighbours-on-six-cores](experiments/neighbours-on-six-cores.md): no error and no change of leader in any case, but many delays miss their limits on crowded cores, as some of 0.3.0's do
 - [recorded-check-of-the-bucket-queues-and-compaction](experiments/recorded-check-of-the-bucket-queues-and-compaction.md): the new features under faults in one cluster, judged from outside: what held, what broke, and what wasn't tested
 - [runs-for-rates](experiments/runs-for-rates.md): each run behind the published rates, on one machine and on thirty
 - [runs-for-restarts](experiments/runs-for-restarts.md): each run behind the published stalls: kills, pauses, cuts, rolling restarts and resizing
@@ -242,6 +252,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [what-the-fixes-cost-together](experiments/what-the-fixes-cost-together.md): throughput before and after, at both sizes
 - [what-the-fixes-since-0.2.0-cost](experiments/what-the-fixes-since-0.2.0-cost.md): about the same CPU without a bucket, but 8 to 52% more on new nodes that share their cores
 - [what-the-seams-cost](experiments/what-the-seams-cost.md): about 1% of the CPU for each message
+- [where-a-full-nodes-time-goes](experiments/where-a-full-nodes-time-goes.md): four cores with everything on: each thread beside its floor, and why the client loops can't be made much cheaper
 - [where-the-time-goes-on-separate-machines](experiments/where-the-time-goes-on-separate-machines.md): six and thirty nodes at their true share, before and after the new data path, beside the relay
 
 ### Other entries
@@ -287,6 +298,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [trying-to-use-an-offset-twice](experiments/trying-to-use-an-offset-twice.md): A review of the jump after an accepted loss: one loss found and fixed, two runs under load, and the tests that changed
 - [twenty-five-thousand-schedules](experiments/twenty-five-thousand-schedules.md): Seven failed: five by the checker's mistake, one without a quorum, and one that is open
 - [twenty-thousand-added-schedules](experiments/twenty-thousand-added-schedules.md): 12 of 17,600 failed
+- [what-each-release-changed](experiments/what-each-release-changed.md): the full lists of fixes and changes, of which the changelog keeps the upgrade steps and the headlines
 - [what-grows-under-churn](experiments/what-grows-under-churn.md): two leaks, several caches that fill slowly, and the bills of deleted tenants
 
 ## Bugs
@@ -426,6 +438,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [reset-replayed-other-partitions](bugs/queues/reset-replayed-other-partitions.md): They were taken for added partitions
 - [retention-took-a-message-before-its-letter](bugs/queues/retention-took-a-message-before-its-letter.md): Retention stops at a dying message, whose letter may then exceed the quota
 - [settled-members-were-hurried](bugs/groups/settled-members-were-hurried.md): a repeated subscription passed for a step of a rebalance, and a pace of 3 s crashed a client
+- [short-polls-missed-old-messages](bugs/queues/short-polls-missed-old-messages.md): the probe's answer came after the empty reply, and had lapsed by the next receive
 
 ### Fetches and metadata
 
@@ -490,6 +503,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-repeated-question-stores-a-write-twice](bugs/producers/a-repeated-question-stores-a-write-twice.md): a node now remembers the last 1,024 questions of other front ends
 - [a-request-over-32-mib-gets-no-error](bugs/producers/a-request-over-32-mib-gets-no-error.md): the connection was closed, so its producer retried until it timed out; a node now takes 100 MiB, one such request at a time
 - [a-retry-across-a-restore](bugs/producers/a-retry-across-a-restore.md): backups have producers' rows, and a retry whose row is missing is refused
+- [a-search-outlived-its-replica](bugs/producers/a-search-outlived-its-replica.md): a deposed leader read the markers from a cleaned copy, and showed an aborted message
 - [a-split-holds-transactions-open](bugs/producers/a-split-holds-transactions-open.md): leaders called each other only directly
 - [a-stored-batch-refused-for-good](bugs/producers/a-stored-batch-refused-for-good.md): a retry whose original was deleted or far back
 - [a-taken-back-sequence-waits-for-its-batch](bugs/producers/a-taken-back-sequence-waits-for-its-batch.md): Other messages wait two seconds for the batch whose sequence they took, and restamped retries carry a digest
@@ -729,7 +743,9 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [rebuilding-on-a-full-node](bugs/storage/rebuilding-on-a-full-node.md): moves to a full node never ended, and a full node was never replaced
 - [replicas-without-the-bucket-evict](bugs/bucket/replicas-without-the-bucket-evict.md): an eviction waits for every replica's mark
 - [retention-trimmed-an-unfinished-copy](bugs/storage/retention-trimmed-an-unfinished-copy.md): A copy that wasn't sealed yet passed for an open partition
+- [samples-took-a-hang-up-for-an-outage](bugs/bucket/samples-took-a-hang-up-for-an-outage.md): the benchmark's failed requests were samples of objects that it had emptied, and real damage in MinIO raised no alert
 - [scrubbing-across-restarts](bugs/storage/scrubbing-across-restarts.md): a large store that was often restarted was never checked to its end
+- [segments-were-closed-early](bugs/storage/segments-were-closed-early.md): dead bytes in resting files were taken to be in the open segment, which cost a seventh more writing
 - [short-retention-is-not-backed-up](bugs/bucket/short-retention-is-not-backed-up.md): they are now uploaded, unless they keep less than a restore may lose
 - [skipped-surveys-free-nothing](bugs/storage/skipped-surveys-free-nothing.md): only the head of the surveys' queue was looked at
 - [state-outgrew-a-followers-heap](bugs/storage/state-outgrew-a-followers-heap.md): followers report what they hold, and transactions' limits follow the heap
@@ -738,6 +754,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [take-over-marks-the-wrong-prefix](bugs/bucket/take-over-marks-the-wrong-prefix.md): it checks the owner, and asks whether any node still runs
 - [take-over-trusts-marks-from-before-a-rollback](bugs/bucket/take-over-trusts-marks-from-before-a-rollback.md): only a finalised cluster's silence shows that it has stopped
 - [tenants-are-not-saved-before-the-first-topic](bugs/bucket/tenants-are-not-saved-before-the-first-topic.md): only journal 0's leader saved the catalog
+- [the-pool-took-the-replies-memory](bugs/bucket/the-pool-took-the-replies-memory.md): with a heap of 256 MiB, large messages and a slow bucket, nodes ran out of direct memory
 - [two-full-replicas](bugs/storage/two-full-replicas.md): two full disks stopped a partition for a minute while others had room
 - [two-savers-of-the-catalog-share-a-name](bugs/bucket/two-savers-of-the-catalog-share-a-name.md): two nodes saved it in the same millisecond
 - [unscrubbed-checkpoints](bugs/storage/unscrubbed-checkpoints.md): silent damage cost a node its whole store at the next restart
@@ -748,7 +765,9 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 - [a-backlog-counted-as-the-next-stall](bugs/tests/a-backlog-counted-as-the-next-stall.md): a campaign struck again while the hot producer still held the last outage's messages
 - [a-burst-test-raced-an-election](bugs/tests/a-burst-test-raced-an-election.md): followers that had heard nothing for a second could win a vote as the network healed
+- [a-connection-between-two-loops](bugs/tests/a-connection-between-two-loops.md): a fixture stopped its loops, and missed the connection that neither held
 - [a-full-run-on-shared-cores](bugs/tests/a-full-run-on-shared-cores.md): only WRITES_RESUME broke, and three of them matched 0.3.0 on cores of their own
+- [looks-in-step-with-a-timer](bugs/tests/looks-in-step-with-a-timer.md): a healed node never seemed idle, since every look fell on a workload's timer
 - [the-idle-check-looked-late](bugs/tests/the-idle-check-looked-late.md): the simulator took traffic just before its deadline for late
 
 ### The controller

@@ -169,10 +169,12 @@ class TenantSharesTest {
         });
 
         for (RawClient worker : mallory) {
+            // One that has stood in line for over a second is sent away with nothing, and asks again.
             assertThat(worker.receive(ShareFetchResponseData.class).responses())
                     .flatMap(topic -> topic.partitions())
+                    .allMatch(partition -> partition.errorCode() == 0)
                     .flatMap(partition -> partition.acquiredRecords())
-                    .hasSize(1);
+                    .hasSizeBetween(worker.equals(mallory.getFirst()) ? 1 : 0, 1);
         }
     }
 
