@@ -23,9 +23,13 @@ record QueueDescriber(LedQueues led, String group, Route route) {
      * @param patienceMillis for such reads. They go on afterwards.
      */
     CompletableFuture<QueueStatus> describe(long patienceMillis) {
-        if (!(led.committed().find(route.pieceId(), group) instanceof QueueState state
-                && led.piece(route.pieceId()) instanceof PieceView piece)) {
+        if (!(led.piece(route.pieceId()) instanceof PieceView piece)) {
             return completedFuture(QueueStatus.bare(route.partitionId(), QueueResult.NO_QUEUE));
+        }
+        if (!(led.committed().find(route.pieceId(), group) instanceof QueueState state)) {
+            long start = piece.firstRetainedOffset();
+            long messages = piece.piece().gaps().countOutside(start, piece.nextOffset());
+            return completedFuture(QueueStatus.unstarted(route.partitionId(), start, messages));
         }
         Deliveries queue = deliveriesOf(state, piece);
         // Any update would tell compaction that the queue has a worker again.

@@ -36,6 +36,12 @@ public record QueueStatus(
         return new QueueStatus(partitionId, result, 0, 0, 0, 0, 0, Totals.NONE, 0, "", 0, 0, 0);
     }
 
+    /** For a partition in which the group has no queue yet. If it was added to the topic, all its messages await the next worker. */
+    public static QueueStatus unstarted(long partitionId, long startOffset, long messages) {
+        return new QueueStatus(
+                partitionId, QueueResult.NO_QUEUE, startOffset, messages, 0, 0, 0, Totals.NONE, 0, "", 0, 0, 0);
+    }
+
     public static QueueStatus enrolled(long partitionId, int partitions) {
         return new QueueStatus(partitionId, QueueResult.OK, 0, 0, 0, 0, 0, Totals.NONE, 0, "", partitions, 0, 0);
     }

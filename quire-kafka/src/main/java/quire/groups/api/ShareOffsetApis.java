@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
@@ -230,7 +231,12 @@ public record ShareOffsetApis(Broker broker, Coordinator coordinator) {
             started.forEach((id, indexes) -> {
                 if (TopicIds.find(broker.cluster().catalog(), null, id) instanceof Topic topic
                         && caller.mayOnTopic(AclOperation.DESCRIBE, topic.name())) {
-                    wanted.put(topic.name(), new TreeSet<>(indexes));
+                    Set<Integer> all = new TreeSet<>(indexes);
+                    if (QueueDetails.areWantedIn(group)) {
+                        IntStream.range(topic.firstPartitionCount(), topic.partitionCount())
+                                .forEach(all::add);
+                    }
+                    wanted.put(topic.name(), all);
                 }
             });
         }
@@ -288,6 +294,8 @@ public record ShareOffsetApis(Broker broker, Coordinator coordinator) {
             }
         } else if (status.result() != QueueResult.NO_QUEUE) {
             throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+        } else if (wantsDetails && status.waiting() > 0) {
+            QueueDetails.addTo(entry, status);
         }
     }
 }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +142,9 @@ final class InventoryJoin {
                 visible.add(queue);
             }
         });
+        boolean hidesSome = visible.size()
+                < queuesByGroup.getOrDefault(group.name(), Map.of()).size();
+        topics.forEach(topic -> visible.addAll(addedPartitionsAwaiting(group, topic)));
         QueueReport.Counts counts = QueueReport.Counts.of(visible);
         return new Inventory.QueueRow(
                 caller.namespace().toShort(group.name()),
@@ -153,9 +157,20 @@ final class InventoryJoin {
                 counts.parked(),
                 counts.unexamined(),
                 List.copyOf(topics),
-                visible.size()
-                        < queuesByGroup.getOrDefault(group.name(), Map.of()).size(),
+                hidesSome,
                 false);
+    }
+
+    /** A partition that was added to the topic gets its queue only when a worker comes. */
+    private List<QueueStatus> addedPartitionsAwaiting(GroupSummary group, String name) {
+        Map<Long, QueueStatus> started = queuesByGroup.getOrDefault(group.name(), Map.of());
+        return Stream.ofNullable(catalog.topic(caller.namespace().toFull(name)))
+                .flatMap(topic -> IntStream.range(topic.firstPartitionCount(), topic.partitionCount())
+                        .mapToObj(topic::partitionId))
+                .filter(id -> !started.containsKey(id))
+                .flatMap(id -> Stream.ofNullable(spans.get((long) id)))
+                .map(span -> QueueStatus.unstarted(span.partitionId(), span.start(), span.messagesFrom(0)))
+                .toList();
     }
 
     private Inventory.QueueRow sqsRow(Topic topic) {

@@ -66,15 +66,19 @@ public record InventoryShare(
             for (int index = 0; index < topic.partitionCount(); index++) {
                 Route route = catalog.routeOf(topic, index);
                 long id = route.pieceId();
-                if (led.get(route.journal()) instanceof LedJournal journal
-                        && journal.serves(route)
-                        && (route.hasMoved() || journal.nextOffset(id) > 0)) {
+                if (!(led.get(route.journal()) instanceof LedJournal journal && journal.serves(route))) {
+                    continue;
+                }
+                if (route.hasMoved() || journal.nextOffset(id) > 0) {
                     share.partitions.add(new Span(
                             route.partitionId(),
                             journal.startOffset(id),
                             journal.nextOffset(id),
                             journal.retainedBytes(id),
                             journal.gaps(id)));
+                    written.add(route);
+                } else if (index == 0 && topic.partitionCount() > topic.firstPartitionCount()) {
+                    // Its queues show which groups the added partitions await.
                     written.add(route);
                 }
             }

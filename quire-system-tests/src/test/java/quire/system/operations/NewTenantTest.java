@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
@@ -212,6 +213,26 @@ class NewTenantTest {
         assertThat(call("topic/send?name=mail.parcels", rival, "{\"value\": \"x\"}")
                         .statusCode())
                 .isEqualTo(404);
+    }
+
+    @Test
+    void jobsInAnAddedPartitionCountBeforeAnyWorkerHasCome() throws Exception {
+        ClientLogin login = signUp("grower");
+        assertThat(call("queue/create?name=jobs&partitions=1", login, "").statusCode())
+                .isEqualTo(200);
+
+        try (Admin admin = Admin.create(SECURITY.settings(login))) {
+            admin.createPartitions(Map.of("jobs", NewPartitions.increaseTo(2)))
+                    .all()
+                    .get();
+        }
+        try (var producer =
+                new KafkaProducer<>(SECURITY.settings(login), new StringSerializer(), new StringSerializer())) {
+            producer.send(new ProducerRecord<>("jobs", 1, null, "job")).get();
+        }
+
+        awaitScrape(login, "quire_own_queue_waiting_messages{api=\"kafka\",queue=\"jobs\"} 1.0");
+        assertThat(SECURITY.quire("queue", "list", "grower.").checked()).containsPattern("grower.jobs +0 +1 +0 ");
     }
 
     /** As docs/reference/http.md says. */
