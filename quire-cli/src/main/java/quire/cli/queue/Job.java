@@ -1,7 +1,8 @@
 package quire.cli.queue;
 
 import java.io.IOException;
-import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ final class Job {
 
     Job(String command, ConsumerRecord<byte[], byte[]> message, byte[] input) throws IOException {
         this.message = message;
-        var builder = new ProcessBuilder("sh", "-c", command).inheritIO().redirectInput(ProcessBuilder.Redirect.PIPE);
+        var builder = new ProcessBuilder("sh", "-c", command).inheritIO();
         builder.environment()
                 .putAll(Map.of(
                         "QUIRE_TOPIC", message.topic(),
@@ -25,17 +26,14 @@ final class Job {
                         "QUIRE_OFFSET", Long.toString(message.offset()),
                         "QUIRE_DELIVERIES",
                                 message.deliveryCount().orElse((short) 1).toString()));
-        process = builder.start();
-        Runtime.getRuntime().addShutdownHook(stopper);
-        Thread.ofPlatform().daemon().start(() -> feed(input));
-    }
-
-    private void feed(byte[] input) {
-        try (OutputStream stdin = process.getOutputStream()) {
-            stdin.write(input);
-        } catch (IOException _) {
-            // A command needn't read its input.
+        // A pipe would end early if the worker were killed, and the command would take the part for the whole message.
+        Path file = Files.createTempFile("quire-job", null);
+        try {
+            process = builder.redirectInput(Files.write(file, input).toFile()).start();
+        } finally {
+            Files.delete(file);
         }
+        Runtime.getRuntime().addShutdownHook(stopper);
     }
 
     boolean isFor(ConsumerRecord<?, ?> other) {
