@@ -284,6 +284,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [review-of-tests-changed-since-0.2.0](experiments/review-of-tests-changed-since-0.2.0.md): which checks became weaker, which were restored, and which only look changed
 - [review-of-tests-changed-since-0.3.0](experiments/review-of-tests-changed-since-0.3.0.md): which checks became weaker after the release, and whether the two replaced fault cases are as strict
 - [review-of-tests-changed-since-9ae158a8](experiments/review-of-tests-changed-since-9ae158a8.md): which checks became weaker, and what 0.2.0 could misread
+- [review-of-tests-changed-with-overload-and-returns](experiments/review-of-tests-changed-with-overload-and-returns.md): 757674b8 to 814cf475, by somebody who wrote none of them: two cases of the window lost their cold start, and a recorder's limit grew more than it had to
 - [review-of-tests-changed-with-the-new-data-path](experiments/review-of-tests-changed-with-the-new-data-path.md): 95fbbe20 to c8e3a86f, by somebody who wrote none of them: two limits had been raised without a reason
 - [review-of-the-last-tests-changed-before-0.3.0](experiments/review-of-the-last-tests-changed-before-0.3.0.md): which checks became weaker in the last 151 commits of the release
 - [review-of-transactions-the-console-and-changed-tests](experiments/review-of-transactions-the-console-and-changed-tests.md): Compaction could never finish behind slow searches for aborts; one difference from Kafka; four weaker tests
@@ -419,6 +420,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [groups-that-never-enrolled](bugs/queues/groups-that-never-enrolled.md): Each node asks a grown topic's leaders once which groups its first partition doesn't know
 - [job-dated-1969-stopped-its-queue](bugs/queues/job-dated-1969-stopped-its-queue.md): Kafka's builder refuses negative timestamps, which Produce admits
 - [job-in-the-bucket-stopped-local-ones](bugs/queues/job-in-the-bucket-stopped-local-ones.md): Old messages are served only just after the bucket has answered
+- [jobs-in-an-added-partition-were-not-counted](bugs/queues/jobs-in-an-added-partition-were-not-counted.md): a partition gets its queue only when a worker comes, so a scaler at zero never started one
 - [jobs-were-dropped-by-default](bugs/queues/jobs-were-dropped-by-default.md): The default limit of five deliveries is gone, and failing jobs come alone and take turns
 - [letter-that-cannot-be-written](bugs/queues/letter-that-cannot-be-written.md): Letters have room for their headers, and dying messages keep no new one out
 - [letters-of-an-inflating-batch-were-slow](bugs/queues/letters-of-an-inflating-batch-were-slow.md): A batch of letters is bounded by its compressed size

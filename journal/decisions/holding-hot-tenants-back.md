@@ -39,6 +39,7 @@ That was before most commits had to be late, and wasn't repeated since. The medi
 | Forgetting the fastest commit after a minute, as before | Behind a steady flood no commit is fast, so the aim would rise each minute. That time no longer counts |
 
 **Cost.** One flood on a slow disk used to be held to 8 ms or twice the bare delay, and may now fill the aim. In `InFlightWindowTest`'s model of 50 MB a second, a quiet write waits up to 50 ms instead of 20.
+On a node that has seen no calm commit before the flood, it waits up to 80 ms. A review found that the tests had stopped covering that start, and one does again.
 
 ## Earlier trials
 

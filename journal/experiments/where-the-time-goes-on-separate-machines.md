@@ -136,3 +136,33 @@ So at its best Quire's p99 is 0.8 of the relay's, and its median 1.6 times, wher
 
 **Faults,** in the fourth row's next 155 s. One node was killed for 5 s, and three were stopped and started in turn; two more were still waiting until that was safe. Nothing was lost.
 Hot writes waited up to 19 s, but their backlog was 15 s before the kill. One generator's quiet p99 was 8.9 s in a second soon after it.
+
+## Thirty nodes at the full rate
+
+**The question.** Six nodes now keep up. Do thirty, with 150,000 partitions and 30,000 tenants on their own connections, and through the loss of a node? There was no bucket, and the cluster wasn't rolled.
+
+Thirty machines of six cores and 24 of four ran 814cf475, and then the relay. Each ran once.
+
+| | offered | carried | quiet ack p50; p99, ms | hot read p99, s | verified |
+|---|--:|--:|---|--:|---|
+| **Quire, 120 s; a node was killed after 70, and stayed away** | 1,500,000 | **1,480,000** | **33; 261** | 23 | All 233 million |
+| Relay, 40 s | 1,500,000 | 1,499,000 | 17; 137 | 4.8 | |
+
+Quire carried 0.99 of what the relay did, where it had carried 0.76 on other machines. Its delays are 2.0 and 1.9 times the relay's, against a bar of 1.3. **Neither meets the service's limits here.**
+No quiet write waited over 1.6 s, the kill included. Hot writes waited up to 57 s in their backlog.
+
+| the 24 load machines | half | nine tenths | the last |
+|---|--:|--:|--:|
+| Hot read p99, s | 11 | 27 | 56 |
+
+The nodes' records were too large to fetch, and the machines were given back before that was noticed. Only two came through:
+
+| before the kill | one node | another |
+|---|--:|--:|
+| Cores computing; in the kernel, with the tunnels | 1.1; 2.2 | 1.0; 2.0 |
+| Cores idle; taken by the host | 2.5; 0.1 | 2.1; 0.8 |
+| The node's threads ran; waited for a core, in cores | 1.5; 1.3 | 1.5; 1.7 |
+| Flush p50, ms | 0.5 | 0.7 |
+| Commit p50; p99, ms | 27; 447 | 32; 764 |
+
+So these two mostly waited for others. Twelve nodes were called saturated at some time. Whether the tail is that of slow hosts or of shares that were cut in vain, as on six nodes, can't be told from what is left.

@@ -109,6 +109,16 @@ class InFlightWindowTest {
         }
     }
 
+    /** It has seen no calm commit, so it takes part of the queue for the path. */
+    @Test
+    void aNodeThatStartsInThatFloodKeepsALongerQueueButNoGrowingOne() {
+        IntToDoubleFunction slowDisk = bytes -> 2 + bytes / 50e3;
+
+        var millis = IntStream.range(0, 6000).mapToDouble(_ -> slowDisk.applyAsDouble(flood(1, slowDisk)));
+
+        assertThat(millis.max().orElseThrow()).isLessThan(80);
+    }
+
     @Test
     void closesWithinASecondWhenTheDiskSlowsDown() {
         flood(30, bytes -> 1 + bytes / 2e6);
