@@ -244,7 +244,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [stalls-of-a-restart](experiments/stalls-of-a-restart.md): where the time goes in a failover and a handover
 - [stalls-of-cold-starved-nodes](experiments/stalls-of-cold-starved-nodes.md): the fixes since 9ae158a8 left the margin of the straggler's campaign as it was, and it is thin
 - [the-release-beside-its-rivals](experiments/the-release-beside-its-rivals.md): every run behind the README's table, and the distance from the first working version
-- [the-sustained-rate-with-everything-on](experiments/the-sustained-rate-with-everything-on.md): 0.3.0 sustains about 35,000 messages a second on a node of four cores, and the new data path 148,000
+- [the-sustained-rate-with-everything-on](experiments/the-sustained-rate-with-everything-on.md): 0.3.0 sustains about 35,000 messages a second on a node of four cores, the new data path 148,000, and a later build 173,000
 - [the-whole-service-on-thirty-machines](experiments/the-whole-service-on-thirty-machines.md): the target rate with TLS, logins and every tenant on its own connections, beside the relay
 - [thirty-machines](experiments/thirty-machines.md): the target rate on separate machines, and what stops it
 - [what-a-bucket-costs](experiments/what-a-bucket-costs.md): CPU, quiet delays and the ceiling with and without a bucket, and two ways of giving uploads less of the cores

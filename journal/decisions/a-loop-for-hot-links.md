@@ -16,7 +16,7 @@ At the ceiling it took 0.6 of a core on each node. That run carried 748,000 msgs
 ## An engine that is behind
 
 At both ceilings the engines were only 81 to 87% busy. A full engine reads its sockets twice in a row, so the first step of its next round is short, and it then waited up to 0.54 ms for the flush.
-It now skips that wait until a round ends on time. This came from reading the code, and wasn't timed alone. [The results](../../docs/performance/results.md#beside-the-last-release) have the ceilings with both changes.
+It now skips that wait until a round ends on time. This came from reading the code, and wasn't timed alone. [The summary](../experiments/cost-with-a-shorter-tail.md#the-summary) has the ceilings with both changes.
 The ceiling of single messages was 110,000 both before and after, with engines 87% and 83% busy. **So it shows no gain there**, and what else holds those engines back wasn't found.
 
 ## Thirty nodes on twenty cores

@@ -1,7 +1,7 @@
 # CPU, delays and rates after the tail was shortened
 <!-- index: Measurements | three pairs of runs against 27be2b82, one search each on thirty nodes, and neighbours -->
 
-27be2b82 and 52de0241 on an idle 32-core virtual machine, with at most 0.1% steal. [The results](../../docs/performance/results.md#beside-the-last-release) give the commands.
+27be2b82 and 52de0241 on an idle 32-core virtual machine, with at most 0.1% steal. [The summary](#the-summary) gives the commands.
 
 | case | figure | 27be2b82 | 52de0241 |
 |---|---|---|---|
@@ -47,3 +47,34 @@ One run each on such machines. The figures are p99s in ms.
 | `mass-topic-creation`, which failed its check that the attack took place in full | 23 | 27 | 19 |
 
 Quotas on rates now hold for the whole cluster, so attackers that their quota limits get a third of what they did in earlier entries.
+
+## The summary
+
+Release `27be2b82` → build `52de0241`, on an idle 32-core AMD EPYC virtual machine whose memory had been touched first. Data was in memory, and every message was verified.
+The scripts `cost` and `ceiling` are in release 0.3.0.
+
+These are medians of three runs, with the new build's worst in brackets. The two builds ran side by side on 16 cores each, and changed sides.
+
+```
+benchmarks/cost --quire LAUNCHER --first-warmup 20 --warmup 7 --seconds 8
+```
+
+| case | CPU for each message, µs | ratio | quiet ack p50, ms | p99, ms |
+|---|---|--:|---|---|
+| standard | 32.6 → 21.8 (24.8) | 0.67 | 1.6 → 3.2 | 7.7 → 8.8 (9.6) |
+| standard, with TLS | 39.6 → 27.3 (28.7) | 0.69 | 1.8 → 3.7 | 9.3 → 8.6 (9.0) |
+| single | 253 → 143 (149) | 0.57 | 1.6 → 3.3 | 11.3 → 10.4 (11.2) |
+| bulk | 10.3 → 8.6 (9.1) | 0.83 | 2.0 → 3.9 | 15.0 → 11.9 (12.2) |
+| lone | 1,828 → 1,615 (2,105) | 0.88 | 1.3 → 1.3 | 6.6 → 4.7 (5.7) |
+
+On a real disk (`--data /tmp`), one run of `standard` with build `08dc8b1b` gave 37.3 → 22.2 µs, and a p99 of 10.7 → 12.6 ms.
+
+**Each rate below is one run**, with the machine to itself. None was held for the 60 s that a sustained rate needs.
+
+| msgs/s | command | `27be2b82` | `52de0241` | ratio |
+|---|---|--:|--:|--:|
+| Thirty nodes on 20 cores, within their limits for 30 s | `bin/compare --runs 1 --case quire:150000 -- --growth 1.1 --probe 6s --duration 30s --start-rate 560000`, and 420000 for the old build | 744,000 | 820,000 | 1.10 |
+| Ceiling of three nodes, standard | `benchmarks/ceiling --cases standard` | 698,000 | 979,000 | 1.40 |
+| The same, single | `benchmarks/ceiling --cases single` | 108,000 | 110,000 | 1.02 |
+
+One partition took the 203 MB/s that one stock producer offered it for 15 s, with a quiet p99 of 9.4 ms: `benchmarks/ceiling --cases one-partition -- --rate 200000 --ramp 8s --warmup 12s`.

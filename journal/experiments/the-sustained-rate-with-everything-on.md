@@ -1,7 +1,7 @@
 # The sustained rate with everything on
-<!-- index: Measurements | 0.3.0 sustains about 35,000 messages a second on a node of four cores, and the new data path 148,000 -->
+<!-- index: Measurements | 0.3.0 sustains about 35,000 messages a second on a node of four cores, the new data path 148,000, and a later build 173,000 -->
 
-The target is 150,000 messages a second for each node of four cores. The baseline comes first, and then [the new data path](#the-new-data-path).
+The target is 150,000 messages a second for each node of four cores. The baseline comes first, then [the new data path](#the-new-data-path), and last [the build that met it](#with-a-cheaper-front-end-and-bucket).
 
 Three such nodes ran on an otherwise idle 32-core AMD EPYC virtual machine, whose memory had been touched first. They had TLS, logins, 3,000 tenants with their own connections and groups,
 and MinIO over HTTPS. The builds took turns under one generator. Every message was verified, and no request to the bucket failed during a hold.
@@ -88,3 +88,33 @@ Two builds took turns under `benchmarks/service --rate 150000 --warmup 70`, to s
 
 They don't differ. **150,000 is carried, but within the limits in only one run of three.** Nodes use 3.4 of their four cores, so CPU binds.
 Only the later build counted failed requests to the bucket, about 110 a run. Its samples may be meeting the objects that the script has emptied, which wasn't checked.
+
+## With a cheaper front end and bucket
+
+0.3.0 and `9ff87892` took turns on the same kind of machine, in this order, under the newer build's benchmark and generator. 104 GiB of its memory had been touched first.
+Every message was verified, and no request to the bucket failed during a hold. The searches began at `--start-rate 140000`. There wasn't time to search 0.3.0 again.
+
+| build | run | msgs/s a node | quiet ack p50; p99; p99.9, ms | hot read p99 | µs a message | cores a node | uploaded; evicted, MB/s | the host took: in the hold; in the run |
+|---|---|--:|---|--:|--:|--:|---|---|
+| 0.3.0 | `--rate 50000` | over the limits | 6.4; 95; 152 | 414 | 45.1 | 2.26 | 157; 156 | 0.0%; 0.0% |
+| `9ff87892` | `--rate 50000` | within | 1.8; 9.8; 22 | 18 | 41.3 | 2.07 | 155; 155 | 0.0%; 0.0% |
+| `9ff87892` | search | **193,418** | 12.6; 47; 77 | 434 | 18.3 | 3.53 | 603; 597 | 0.0%; 0.0% |
+| 0.3.0 | `--rate 50000` | over the limits | 5.2; 67; 96 | 202 | 42.5 | 2.12 | 154; 155 | 0.0%; 0.0% |
+| `9ff87892` | `--rate 50000` | within | 1.8; 9.3; 25 | 18 | 41.2 | 2.06 | 156; 155 | 0.0%; 0.0% |
+| `9ff87892` | search | **173,356** | 8.5; 30; 46 | 144 | 18.9 | 3.27 | 540; 542 | 0.0%; 0.0% |
+| 0.3.0 | `--rate 50000` | over the limits | 8.3; 154; 257 | 1,106 | 45.8 | 2.31 | 154; 159 | 1.5%; 1.6% |
+| `9ff87892` | `--rate 50000` | within | 2.8; 16; 32 | 39 | 44.5 | 2.22 | 158; 153 | 2.1%; 1.9% |
+| `9ff87892` | search | **65,938** | 4.7; 20; 33 | 47 | 39.1 | 2.58 | 206; 204 | 6.4%; 14% |
+
+The searches' other steps follow, but for each one's first. They are thousands a second for all three nodes, and then the quiet ack p99 in ms. A miss is bold, and most ended early.
+
+| search | probes of 10 s | holds of 60 s |
+|---|---|---|
+| First | 504: 47; 605: **90**, **104**; 552: **137**, **88**; 528: 40 | 528: 38; 580: 47; 638: **80** |
+| Second | 504: 38; 605: **93**, **83**; 552: 42; 578: **63**, 48 | 578: **75**; 520: 30 |
+| Third | 420: **197**; 210: **66**, 49; 252: **101**, **91**; 230: **115**, **124**; 220: **125**, 44 | 220: **57**; 198: 20 |
+
+- **The median is 173,000 a node, so the target is met where the host leaves the cores alone.** 193,000 was held once and missed once, and 176,000 was held in the first search too.
+- **The third search reached 44% of the target.** The host took 14% of the machine's CPU, well over the 5% at which a run should be repeated. There wasn't time to, so it counts as it is.
+- At 193,000 the client loops take 1.28 of a node's 3.53 cores, the hot links 0.63, the engine 0.56, the bucket 0.48, storage 0.27 and the flusher 0.24. The engine waits for a core for 0.15 of the time.
+- At 50,000 the gain is in the delays. CPU is nearly the same, and the ranges overlap. The collector pauses a node 0.1 times a second, against 1.5 to 2.
