@@ -80,3 +80,22 @@ messages waited 19 s in the client. The tenants on stock clients, with connectio
 The failures under this load, repeated, are in [runs-for-restarts.md](runs-for-restarts.md#on-separate-machines). The cut that we couldn't explain
 stalled clients for 3.3 s once the generator looked up leaders as stock clients do. The journal that was down to two replicas is in
 [catch-up-by-partition](../decisions/catch-up-by-partition.md#outrunning-a-hot-journal).
+
+## As the results page had it
+
+**The target of 1,500,000 msgs/s with a quiet p99 under 50 ms hasn't been met.** Build `4ea1398` carried that rate for five minutes, with 150,000 partitions and every message verified, but
+too slowly, without TLS, and with tenants sharing connections. The nodes had thirty four-core virtual machines, and fifteen more made the load.
+
+```
+quire node … --set auth=none                                         # JAVA_OPTS=-Xmx2g; five controllers
+quire bench --rate 1500000 --duration 300s --warmup 90s --zipf 0.4 --batch-size 1000000 --fetch-size 8000000 \
+  --connections 80 --hot-clients 4 --stock-tenants 60 --shard 0/15 --start-at T      # on each load machine
+```
+
+| Zipf | hottest partition | p99, ms: quiet ack | quiet read | hot read |
+|---|--:|--:|--:|--:|
+| 0.3 | 19 MB/s | 67 | 65 | 175 |
+| 0.4 | 29 MB/s | 76 | 74 | 198 |
+| 0.5 | 44 MB/s | the hottest partition fell behind | | |
+
+A round trip between these machines took 4 to 15 ms under load, and one pair carried about 45 MB/s. [The journal](thirty-machines.md) has every run.
