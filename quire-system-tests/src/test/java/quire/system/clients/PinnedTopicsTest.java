@@ -3,6 +3,7 @@ package quire.system.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -35,8 +36,13 @@ class PinnedTopicsTest {
             assertThat(StockClient.KAFKAJS.readToEnd(cluster.bootstrap(), TOPIC, 1, List.of(0L)))
                     .hasSize(1);
 
-            writeUntil(producer, "the status warns", () -> status().contains(WARNING));
-            assertThat(status()).startsWith("HEALTHY").contains(TOPIC, "leader.moves.enable=true");
+            // The warning goes once the writes have stopped, so a later status may lack it.
+            List<String> seen = new ArrayList<>();
+            writeUntil(
+                    producer,
+                    "the status warns",
+                    () -> seen.add(status()) && seen.getLast().contains(WARNING));
+            assertThat(seen.getLast()).startsWith("HEALTHY").contains(TOPIC, "leader.moves.enable=true");
             assertThat(leaders()).isEqualTo(born);
 
             cluster.quire("topic", "alter", TOPIC, "--set", "leader.moves.enable=true")
