@@ -92,7 +92,7 @@ public final class DoorCommand {
             description =
                     "Run HAProxy in the foreground, and keep it right as nodes come and go, without dropping clients.",
             footer =
-                    "%nExample:%n  quire door run --dir /var/lib/quire-door --client-config door.properties -b quire1.example.com:9092,quire2.example.com:9092")
+                    "%nExample:%n  quire door run --dir /var/lib/quire-door --client-config door.properties \\%n    -b quire1.example.com:9092,quire2.example.com:9092")
     static final class Run implements Callable<Integer> {
         private static final Duration STEP = Duration.ofMillis(100);
         private static final Duration PATIENCE_FOR_PORTS = Duration.ofSeconds(10);

@@ -46,7 +46,7 @@ public final class ClusterCommand {
 
                     Examples:
                       quire cluster up
-                      JAVA_OPTS=-Xmx512m quire cluster up --nodes 12 --dir /tmp/big --port 19092 --set replication.width=8""")
+                      JAVA_OPTS=-Xmx512m quire cluster up --nodes 12 --dir /tmp/big --port 19092""")
     static final class Up implements Callable<Integer> {
         /**
          * Turns on {@code Settings.AUTH}, where its gain and cost are. It is off so that any client can try a local

@@ -13,11 +13,11 @@ final class BusiestMetrics {
             out.histogram(
                     "quire.quiet.ack.latency.seconds",
                     traffic.latency().quiet(),
-                    "The part of `quire_ack_latency_seconds` that is of quiet partitions.");
+                    "Acknowledgement latency of quiet partitions.");
             out.histogram(
                     "quire.hot.ack.latency.seconds",
                     traffic.latency().hot(),
-                    "The part that is of partitions which balancing has moved to hot journals.");
+                    "Acknowledgement latency of partitions in hot journals.");
         }
         if (report.busiest() instanceof Busiest busiest) {
             tenants(busiest, out);

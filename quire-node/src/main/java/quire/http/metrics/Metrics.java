@@ -65,7 +65,7 @@ public final class Metrics {
         metrics.out.gauge(
                 "quire.node.busy.turn.seconds",
                 node.busyTurnNanos() / 1e9,
-                "Event loops rest until a busy turn has lasted so long.");
+                "The value of `busy.turn.us` in force, in seconds.");
         report.engine().replicas().forEach(replica -> metrics.journal(replica, cluster));
         metrics.storage(report.storage());
         BucketMetrics.write(BucketRoutes.statusOf(node).orElse(null), metrics.out);
@@ -114,7 +114,7 @@ public final class Metrics {
 
     private void node(NodeStatusReport report) {
         out.flag("quire.node.ready", report.notReady().isEmpty(), "1 if /health/ready says so.");
-        out.flag("quire.disk.full", report.engine().space() == Store.Space.FULL, "1 while it refuses writes for that.");
+        out.flag("quire.disk.full", report.engine().space() == Store.Space.FULL, "1 while the node refuses writes for lack of space.");
         out.gauge("quire.node.id", report.id(), "The node's id.");
         QuorumStatus quorum = report.quorum();
         if (quorum != null) {
@@ -126,7 +126,7 @@ public final class Metrics {
 
     private void groups(GroupStats groups) {
         out.gauge("quire.groups.memory.bytes", groups.usedBytes(), "The heap that consumer groups take, as estimated.");
-        out.gauge("quire.groups.memory.limit.bytes", groups.budgetBytes(), "The most that they may take.");
+        out.gauge("quire.groups.memory.limit.bytes", groups.budgetBytes(), "The most heap that consumer groups may take.");
         out.gauge("quire.groups.unloaded", groups.unloadedGroups(), "Groups that are loading, or wait for memory.");
     }
 
@@ -136,7 +136,7 @@ public final class Metrics {
                 queues.activeQueues.sum(),
                 "Queues led here that have workers or dead letters to write.");
         out.gauge("quire.queue.in.flight.messages", queues.inFlight.sum(), "Locked by workers.");
-        String said = "What workers have said of messages.";
+        String said = "Workers' acknowledgements.";
         out.counter("quire.queue.acknowledged.messages", queues.accepted.sum(), said, "type", "accept");
         out.counter("quire.queue.acknowledged.messages", queues.released.sum(), said, "type", "release");
         out.counter("quire.queue.acknowledged.messages", queues.rejected.sum(), said, "type", "reject");
@@ -146,11 +146,11 @@ public final class Metrics {
         out.counter(
                 "quire.queue.dropped.messages",
                 queues.dropped.sum(),
-                "Those that were rejected in groups without such a topic.");
+                "Messages rejected in groups without a dead-letter topic.");
         out.counter(
                 "quire.queue.dead.letter.failures",
                 queues.deadLetterFailures.sum(),
-                "Copies that failed, and are tried again.");
+                "Dead letters whose write failed, and is tried again.");
     }
 
     private void clients(KafkaStats clients) {
@@ -190,7 +190,7 @@ public final class Metrics {
         out.counter(
                 "quire.compaction.failed.passes",
                 totals.failedPasses(),
-                "Cleanings that it gave up, as at a failover or a move.");
+                "Cleanings that were abandoned, as at a failover or a move.");
         out.counter("quire.compaction.read.bytes", totals.readBytes(), "Read for cleanings.");
         out.counter("quire.compaction.written.bytes", totals.writtenBytes(), "Appended to cleaned copies.");
     }
@@ -208,14 +208,14 @@ public final class Metrics {
         out.counter("quire.replication.messages", counters.replicationMessages(), "Sent to other nodes.");
         out.counter("quire.copied.bytes", counters.copiedBytes(), "Copied for replicas too far behind to follow.");
         out.counter("quire.metadata.commits", counters.metadataCommits(), "Controller commits applied here.");
-        out.counter("quire.metadata.bytes", counters.metadataBytes(), "The size of those commits.");
+        out.counter("quire.metadata.bytes", counters.metadataBytes(), "The size of the controller commits applied here.");
     }
 
     private void background(BackgroundBudget budget) {
         out.counter(
                 "quire.quiet.late.seconds",
                 budget.lateSeconds(),
-                "Time in which the quiet journals that it leads missed their aim.");
+                "Time in which quiet partitions' writes were late on this node.");
         out.counter(
                 "quire.held.back.seconds",
                 budget.overloadedSeconds(),
@@ -232,8 +232,8 @@ public final class Metrics {
 
     private void moves(BrokerStatus.Moves moves) {
         out.counter("quire.partition.moves", moves.received(), "Partitions moved into journals that this node leads.");
-        out.gauge("quire.partition.moves.unfinished", moves.unfinished(), "Those that it doesn't serve yet.");
-        out.gauge("quire.partition.moves.stuck", moves.stuck(), "Those that have been unfinished for some seconds.");
+        out.gauge("quire.partition.moves.unfinished", moves.unfinished(), "Partitions that are moving to this node, and aren't served yet.");
+        out.gauge("quire.partition.moves.stuck", moves.stuck(), "Moves that have been unfinished for some seconds.");
     }
 
     private void journal(ReplicaStatus replica, ClusterState cluster) {
@@ -250,7 +250,7 @@ public final class Metrics {
             out.gauge("quire.journal.lag.entries", replica.lagEntries(), "How far its slowest follower is behind.", id);
             out.gauge("quire.journal.in.sync.replicas", inSync.size(), "Running members of its in-sync set.", id);
             out.gauge(
-                    "quire.journal.partitions", cluster.catalog().partitionsIn(replica.journal()), "Placed in it.", id);
+                    "quire.journal.partitions", cluster.catalog().partitionsIn(replica.journal()), "Partitions in the journal.", id);
         }
     }
 
@@ -353,7 +353,7 @@ public final class Metrics {
             out.counter(
                     "jvm.gc.seconds",
                     collector.getCollectionTime() / 1e3,
-                    "Time collecting.",
+                    "Time in garbage collection.",
                     "gc",
                     collector.getName());
         }

@@ -50,7 +50,7 @@ public final class TenantMetrics {
         out.gauge(
                 "quire.own.group.uncommitted.messages",
                 row.lag() - row.committedLag(),
-                "All that its members' other partitions hold.",
+                "Messages in assigned partitions where the group has no commit.",
                 group);
         out.gauge("quire.own.group.members", row.members(), "Its consumers.", group);
     }
@@ -61,7 +61,7 @@ public final class TenantMetrics {
         out.gauge(
                 "quire.own.queue.unexamined.messages",
                 row.unexamined(),
-                "Those of the waiting that may be delayed.",
+                "Counted as waiting, though they may be delayed.",
                 queue);
         out.gauge(
                 "quire.own.queue.in.flight.messages",

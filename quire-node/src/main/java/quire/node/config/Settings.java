@@ -146,10 +146,9 @@ public final class Settings {
             -1,
             -1,
             10_000,
-            "An event loop that has found several things to do rests until so many microseconds have passed, and then serves"
-                    + " all that came meanwhile. That saves CPU, and adds about three times as long to a write. -1 gives 2000 to"
-                    + " a node with two cores or fewer, or 4000 if its share of a machine is one or less."
-                    + " Others then rest only while they use over 60% of their cores, and up to 1000."));
+            "Microseconds for which a busy event loop gathers work before it serves it. That saves CPU, and adds about three"
+                    + " times as long to a write. With -1, a node with two cores or fewer uses 2000, or 4000 if its share of a machine"
+                    + " is one core or less. A larger node uses up to 1000, and only while its cores are over 60% busy."));
 
     /**
      * Spares applications creating their topics; that gain was not measured. It is off because a mistyped name would
