@@ -78,3 +78,24 @@ The host took 5% of the machine, in bursts, which is what the highest figures sh
 
 - We expected `Shaper` to take a starved engine's late probes for a full link. At 125,000 a node it held bytes back three times in a minute, on the node that was watched. It is the hot window that closes when quiet commits are late.
 - We expected large nodes to need more than four client loops. At the seven-core ceiling three of them used 1.75 cores, while the engine was full. The limit stays, and `clients.threads` lifts it.
+
+## The threads in 0.4.0
+
+The engine ticks every 100 ms. It reads its sockets after about every 0.2 ms of a tick, between two services or two journals (`TickTurns`).
+
+Ratis, logins and the HTTP port have a few threads of their own.
+
+All four ports listen through a `GuardedPort`. With TLS, each has a loop that accepts connections, and threads that do
+handshakes and check passwords, so a connection reaches a front-end loop or the engine only after its handshake.
+
+Every event loop has its own thread, and acts on each event at once. One turn, one flush or one write serves all that came during the last, so batches grow with the load.
+Waking a thread costs more than serving a small request. So on a node with two cores or fewer, a loop rests after a busy turn ([`busy.turn.us`](../../docs/reference/configuration.md), `PacedLoop`).
+A lone client that waits for every reply doesn't meet those rests. A larger node's loops rest only while its cores are nearly full (`LoadPace`). `ThreadPlan` chooses between the two, and the number of loops, at the start.
+
+A busy node asks Linux to let these threads go ahead of storage and the compiler when they wake (`SchedulerHints`).
+With over two cores of its own, it also makes the other loops nicer than the engine and the flusher, and storage and uploads nicer still.
+
+An exception on the engine, the controller or a storage thread ends the process (`FatalErrorHandler`), because a restart is always
+safe and carrying on may not be. The exception is a committed entry that can't be applied. Every replica would meet it
+again at each start, so it takes only its own journal out of service. A controller whose thread is stuck for 5 s neither leads
+nor stands until it runs again (`ThreadStallDetector`).

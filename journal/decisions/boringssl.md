@@ -58,7 +58,7 @@ Once they had left, no engine of theirs remained, and the second round peaked wi
 **The TLS library.** A node encrypts with BoringSSL, which comes with it for Linux and macOS on x86-64 and ARM.
 It uses the JDK's TLS instead if that [native library](../../docs/runbooks/native-libraries.md) won't load,
 if `node.key` is not an RSA, P-256 or P-384 key, or if `security.tls` is `jdk`. A line in the log that begins `TLS is by`
-says which, and why. The JDK checks certificates in both cases, the [limits on strangers](../../docs/internals/isolation.md#strangers) are the same, and nodes
+says which, and why. The JDK checks certificates in both cases, the [limits on strangers](../../docs/internals/isolation.md#unauthenticated-connections) are the same, and nodes
 that use different libraries work together. The exception is a node with an EdDSA or P-521 key, which can't link with one that uses
 BoringSSL. So set `security.tls=jdk` on every node while a cluster mixes those keys with others; a node that uses BoringSSL refuses a renewal to
 such a key. BoringSSL is updated with Quire, not with the JDK, and `java.security` doesn't choose its ciphers. They are AES-GCM and

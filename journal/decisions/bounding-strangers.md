@@ -54,7 +54,7 @@ Neither changed the rate (5,800 and 5,900 a second, against 6,500), so both were
 
 ## The rules in 0.4.0
 
-| port | before it knows the caller, besides [the limits on strangers](../../docs/internals/isolation.md#strangers) | afterwards |
+| port | before it knows the caller, besides [the limits on strangers](../../docs/internals/isolation.md#unauthenticated-connections) | afterwards |
 |---|---|---|
 | clients | eight requests of 1 KiB; only ApiVersions and SASL | a frame limit for each API, the limits and shares above, at most 128 MiB of decompression for a batch, and deadlines for silence and for unread replies |
 | nodes | a greeting of 1 KiB | checksummed frames; every length is checked against what has come |

@@ -6,7 +6,7 @@ Its retry [goes wrong when a leader changes](../bugs/producers/kafkajs-drops-a-p
 Both had been put down as unfixable, since no answer prevents them. But Kafka changes leaders only when a node stops, and Quire did so whenever a partition turned hot.
 
 **Decision.** A move within one node refuses no write. So a topic with such a writer still leaves its quiet journal, but only for one of the same leader's.
-[The rules](../../docs/internals/placement.md#fragile-writers) are in the manual.
+[The rules](../../docs/internals/placement.md#pinned-topics) are in the manual.
 
 | option | verdict |
 |---|---|

@@ -35,3 +35,15 @@ Jazzer ran 571,500 inputs with repaired checksums, and found nothing.
 ## Not built
 The stack of runs with its replacements, the list of objects and sizes that collection needs, and the cache of nodes. They depend on the journal's entries.
 `S3Bucket` has run only against S3Proxy 4.1.0.
+
+## The rules in 0.4.0
+
+An **object** holds batches of many pieces of one journal. One piece's consecutive batches in it are an **extent**. Pieces share objects only within one
+class of retention (up to 3 hours, 36 hours, 8 days, 45 days, and longer), so most objects die whole.
+
+The **map** says where each extent lies. It is a few immutable **runs**, themselves in the bucket, and the directories of the latest objects, which are in the journal's state
+(`Tiers`). Those are written out every five minutes, or at 8,192 extents, merged with the runs that are at most twice as large. Uploads pause at 32,768.
+A piece's extents never overlap, so the first that a look-up finds is the answer. Dead extents stay listed for as long as their object does, so the map alone tells how
+much of each object is live.
+
+A node fills and sends as many objects at once as fit into a quarter of its heap's size, from 4 to 16. An object counts only if it continues each of its pieces without a gap, and only in the epoch that named it.

@@ -98,3 +98,17 @@ The compiler was still busy, and the runs with a bucket touch more fresh memory.
 - A download is copied three times: out of the kernel, into BoringSSL, and out of Netty's buffer. Decrypting into the lent buffer would save about 0.15 µs a KB (guessed).
 - The object's CRC32C for the server is a second pass over cold memory, of 0.1 µs a KB. It could be derived from the frames'.
 - The client has met S3Proxy and MinIO, with and without versions, but not AWS, Ceph or a SOCKS proxy.
+
+## The way of the bytes in 0.4.0
+
+`BufferPool` lends direct buffers for objects' bytes, up to a quarter of the heap's size, and then buffers on the heap. Each kind of work bounds how many it takes.
+
+| step | how |
+|---|---|
+| From the log | `ReplicaView.scan` looks up 4 MiB of batches, announces them to the disk in the order of their addresses, and then reads and checks each. `Envelope` copies it into the object |
+| To the bucket | `HttpCall` encrypts and sends the object from where it lies, 256 KiB at a time. A PUT ends only once its connection can no longer read the buffers, so they can go back to the pool |
+| From the bucket | A GET of up to 8 MiB fills a buffer that is lent until the read has ended (`Loan`). Checks and rewrites work on it in place, and only consumers' batches are copied out |
+| A proof | One GET brings the whole object through a buffer of about a block, and each block is checked as it arrives (`ObjectScan`) |
+
+A node keeps objects off the heap. That takes up to a quarter of the heap's size, and beyond that they go on the heap. Objects have a 32nd of the heap's size, and 64 MiB at most.
+It has six uploads under way at most with a heap of up to 2 GiB, and 16 with 8 GiB. On S3 each carries about 80 MB/s.

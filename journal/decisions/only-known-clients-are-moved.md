@@ -38,7 +38,7 @@ bytes ÷ the mean after 90 s, as the mean of five seeds and their range. At Zipf
 | five nodes | 0.3 | 1.07 (1.06–1.08) | 1.14 (1.07–1.34) | 1.61 (1.41–1.86) |
 | | 0.75 | 2.27 | 2.53 (2.36–2.88) | 3.47 (2.68–4.10) |
 
-Spreading small topics would halve the worst case. But it multiplies the connections of the 98% of tenants that stay quiet, and having few [about halved their wait](../../docs/internals/placement.md#how-well-it-works).
+Spreading small topics would halve the worst case. But it multiplies the connections of the 98% of tenants that stay quiet, and having few [about halved their wait](../experiments/figures-for-moving-partitions.md#summary).
 It also makes each `send` span nodes, which is where kafkajs and Platformatic go wrong at a restart. So small topics stay together, and placement changed where it costs them nothing:
 
 - A topic of over 8 partitions goes to more leaders, and to each equally. By arithmetic, the busiest of three nodes had 1.5 shares of a topic of 12 or of 32 partitions, and now has 1.0 and 1.03.

@@ -38,3 +38,12 @@ The power is cut at every disk operation of all twelve stores' upgrades, and aga
 - **A controller** replaces each file by a rename, and the voter's own last (`ControllerUpgrade`).
 - **Replicas agree**, though each converts at another position. An epoch's first entry names its format, and a state machine sees nothing
   of epochs from before it existed. That is for full stops. In a rolling upgrade, a new machine begins with its own first entry instead.
+
+| release | data files | controller's files | what is converted |
+|---|---|---|---|
+| 0.3.0 (bd9d7c62) | 9 | 3 | Nothing |
+| 0.2.0 (4ecd9dfd) | 9 | 3 | Nothing |
+| 27be2b82 | 8 | 3 | Producers move to their section, in states and handoffs. Kinds 4, 7 and 17 become 32, 18 and 33. Usage moves from files to journals |
+| 00668c1 | 6 | 2 | The same, but that it stored no usage. Producers' rows are widened, and the controller's files get new headers |
+
+`quire.upgrade` converts these. Only `StoredCommits`, elsewhere, also reads an older format.

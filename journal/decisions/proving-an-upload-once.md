@@ -44,3 +44,14 @@ The fourth run's clients stalled for 44 s. Its load had stalled for 65 s before 
 
 ## What it costs
 While a store returns wrong bytes for every read, each failed pass leaves an orphan, about two a minute for each journal, until a thorough pass sweeps them. An upload used to repeat its one key instead.
+
+## The rules in 0.4.0
+
+An upload counts as soon as the bucket has accepted it, but it is **unproven**. The leader then reads all its extents and its directory back, as a reader would, and commits `Proven` (`Prover`).
+The journal's state has the **mark** (`Proofs`): the first object that was uploaded this way, and those that are still unproven. So a new leader reads nothing twice.
+
+- An object that fails its proof is uploaded again from the disk. Until then, nothing in it is evicted, nor anything behind it in the same piece.
+- A backup is written only once every upload that it names has been read back.
+- Rewritten objects, runs of the map and backups are compared whole before they count, since they may replace the only copy.
+- Uploads pause while 128 objects are unproven.
+- The mark doesn't cover objects from before cluster version 3, a rebuilt map or an accepted loss. Until that version, an upload is compared whole before it counts.

@@ -18,3 +18,10 @@ A first version of that test, with blocks of 4 KiB, gave only 7 to 13 blocks a r
 
 ## What failed
 A fetch that outwaited its download was first answered with no records and no error. `bin/faults --bucket` caught that as an empty read that wasn't true, so it now gets `KAFKA_STORAGE_ERROR`.
+
+## The rules in 0.4.0
+
+- A consumer is read ahead of by four times what it has taken so far: up to 24 MiB with a heap of 1 GiB, or 32 objects. Consumers at one place share downloads.
+- Tenants take turns at 64 requests for each node. Downloads and caches take an eighth of the heap, of which the map has 12 MiB at most.
+- When many partitions are read at once, they take turns, and each gets its first records before others are read ahead. A long poll waits up to 5 s for its turn, and only then gets `KAFKA_STORAGE_ERROR`, which clients retry.
+- Searches by time or epoch, and DeleteRecords, are exact in both tiers. Retention may keep a 64th of its time or a 32nd of its size more, to spare a download.

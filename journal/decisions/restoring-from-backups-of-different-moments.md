@@ -38,3 +38,24 @@ So an operator says so, and `quire status` warns until then. Copying everything 
 ## Stories for the last four faults
 The young journal, the search by time and the read of a freed piece each have a test that fails without its fix.
 `aCompactedPartitionThatStartsWithinABatchIsNotCopiedAgainAndAgain` passes without its fix too, so it doesn't yet reproduce that fault. The reason isn't known.
+
+## The rules in 0.4.0
+
+Each journal's leader saves a deflated **manifest** of its pieces and map, and copies what isn't tiered of groups' shards and compacted topics. The manifests are of different moments, and a restore goes by
+each partition's latest piece. Two rules keep that from losing a compacted partition that has moved:
+
+- A piece is left out until the cleaned copies that it lists are in their own journal's backup (`ForeignCopies`).
+- What a cleaning has replaced in another journal is freed only once a backup has the copy. So while the bucket is down, that space isn't freed.
+
+The leader lists 1,024 pieces at a time, and again those that change meanwhile (`PieceListing`). So a state machine whose rows are backed up must implement `reportChangedPieces`.
+
+A backup copies the smallest partitions first, for half a minute. One that isn't done by then, or that a cleaning overtakes, stays as the previous manifest has it (`PartialManifest`), and the stated time stays too.
+The next backup begins at once and copies on. No new cleaning of that partition begins while the copying gains on its writers.
+After a restore or a change of policy, the previous manifest has a table's messages from the map. Passes then wait for the table's first copy, for up to three hours, so that the map still lists those.
+
+Each manifest states the time before which it is complete, and a restore reports the earliest. In a busy cluster even an idle journal writes manifests, since nothing else shows that it lacks nothing.
+A name carries the later of the node's and the bucket's clocks, and the stated time goes by the earlier. The leader of journal 0 saves the catalog, or the first running node while there is no journal.
+
+`RestorePlanner` chooses the backups and checks them, and only reads. It looks for every object that they need. `RemovalSearch` compares where each partition would start with the manifests back to the
+stated time, and asks their maps whether what has gone had expired. A manifest also says when each topic last lost messages. That clears deletions from just before the stated time, and
+shows those of a topic that no manifest ever had. Where the manifests don't go back that far, as after a restart, the catalog's numbers show whether such a topic can have existed. The stated time is then that of the catalog's backup before it.

@@ -37,3 +37,9 @@ Real clients then showed that it still wasn't fair. `benchmarks/bucket-speed cro
 The two weren't timed apart. We take the first for the cause of the late records, and the second for most of the errors.
 
 Joining neighbours' GETs would cut the total time too. It wasn't built. Aligned chunks in a cache would download up to 16 times the bytes when readers come in random order.
+
+## The rules in 0.4.0
+
+Every ten minutes each leader draws a leaf of its map at random, and reads back a block from each of four extents in it (`Sampler`). It goes on checking up to four damaged blocks in each round, so their warning stays until they are mended or deleted.
+A block also counts as damaged if the bucket refuses it in three rounds running while it serves other requests, since a store that finds the damage itself may only hang up.
+With 300 journals that is 170,000 blocks a day. It finds a store that damages one block in a thousand within minutes, but seldom a single damaged block. That takes `quire tier verify`.

@@ -23,3 +23,16 @@
 `MACHINE_LOST` freezes both nodes of the active controller's machine, among six on three, under the recorder's load. Once writes have resumed, it brings them back with empty disks. Two of the three founders begin on one machine.
 On four cores, which it keeps full, three runs passed in 31 s each, with longest stalls of 3.1, 3.2 and 3.2 s of the 10 allowed. With `controller.replace.seconds=0` the controllers stay put, and it fails.
 The nodes share one kernel, and differ only in their loopback addresses. No real machine was lost.
+
+## Memory in 0.4.0
+
+A node's buffers off the heap:
+
+| off the heap | at most |
+|---|---|
+| The log's newest bytes | An eighth of the heap, between 16 MiB and 1 GiB. It is always full |
+| The bucket's objects | A quarter of the heap, and usually a tenth |
+| Clients' requests and replies | About a fifth of the heap |
+| Large batches on their way into the log | A 24th of the heap for clients'. For other nodes', a 64th for the engine and for each loop of hot links. Any more wait on the heap |
+| Buffers kept for large messages between nodes | 40 MiB for the engine and for each loop of hot links |
+| Messages for a node that isn't reading them | About 64 MiB for each link to it |

@@ -46,3 +46,5 @@ A follower with a full disk is left out of its in-sync sets, and is sent no entr
 replica. So it asks its leaders where
 their partitions now start on disk, and frees what lies before that (`EarlyTrims`), until it has room to catch up. It asks every
 two seconds, or as seldom as once a minute if the answer is large (`TrimPollTimer`).
+
+Space is *exhausted* when free space and the spare reserve files are down to half of those files, plus room for checkpoints to grow: four times the state, or half the margin if that is less.

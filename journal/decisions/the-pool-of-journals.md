@@ -76,7 +76,7 @@ A shard never changes journal, so growth adds no group journals, and only spread
   tenant would then have more than 64 partitions there. Otherwise it is the emptiest journal.
 - A larger topic starts in equal groups of 3 to 8, in the emptiest journals. It has as many leaders as that allows, and gives them equal shares.
 - Partitions that are added to a topic join its last group if that stays within 8, and otherwise form new groups.
-- A node that leads more than its share of the load in [pinned](../../docs/internals/placement.md#fragile-writers) partitions is passed over, until the others have an eighth more partitions.
+- A node that leads more than its share of the load in [pinned](../../docs/internals/placement.md#pinned-topics) partitions is passed over, until the others have an eighth more partitions.
 - A journal that has no leader, or only one running copy, gets no new partitions while any other works.
 - Topics whose names have no dot, and so belong to `default`, are taken to be unrelated, and each goes to the emptiest journal.
 

@@ -11,3 +11,13 @@ is in touch with the controller and isn't stopping. The question is also how the
 Exiting is not enough, because the service file starts the duplicate again every second. Voters remember the refused address,
 and keep the id from it until the real node has been gone for 20 s. They all do so, rather than the active controller alone,
 because the real node may be that controller. None of this is needed for safety, which rests on incarnations.
+
+## The rules in 0.4.0
+
+A new node may have a lost one's address. These headers make the wrong node answer 421:
+
+| header | who answers 421 |
+|---|---|
+| `Quire-Node: N` | Any node with another id |
+| `Quire-Cluster`, with the `clusterId` of `/api/cluster` | Also a node of another cluster, and one on an empty disk. That one answers normally if its own controllers have named that cluster to it, or if it is one of the empty controllers that the cluster's nodes are calling |
+| `Quire-Has-Controller: true`, from a caller that has just had a `current` report | Also such an empty controller, since that cluster can't have lost it |

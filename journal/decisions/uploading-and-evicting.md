@@ -64,3 +64,56 @@ In a profile, the S3 client's threads took 221 samples, of which 62 were MD5 and
 ## Not built
 - Reading a whole object before its eviction. It would double the traffic to the bucket.
 - Leaving the erasure of local files to eviction. Erasing in place has made that cheap already.
+
+## The rules in 0.4.0
+
+The leader finds the extents that are old enough through the map, 256 objects to a round. It reads the last frame of each proven object, which shows that it is neither gone nor cut short.
+An object that the mark doesn't cover is read whole. **Other damage that comes after the proof isn't noticed here.**
+An object that fails is not evicted, nor is anything behind it in the same piece, however full the disks are. The leader also checks that nobody has taken the prefix over. It then commits the new local starts, and each store frees the space as after a trim.
+
+The journal also keeps the last leader epoch and the highest timestamp of what each piece has evicted (`EvictedSpan`). So a search for an epoch's end, or by time, needs no bucket if its answer is local.
+
+| it evicts sooner when | keeping |
+|---|---|
+| A replica's disk is low | Half as much in each round, down to 10 s; nothing once a disk is full |
+| A replica is empty, as in a rebuild or a move, or lacks 16 objects' worth or half of what could be evicted | 10 s. The replica copies only that and what isn't tiered. An empty one waits for the eviction as long as half of the rest goes every 2 s, or a second for each GB if that is longer |
+
+After a rebuild, consumers of those journals that are more than a few seconds behind read from the bucket, until the disks have filled again.
+While the bucket is down, a rebuild copies all that is local.
+
+A **pass** reads a journal's whole map, copies what is live out of the objects that it has chosen, and commits one new map that retires them. A node makes one at a
+time, of at most 128 objects or 4 GiB. One that finds nothing to do writes nothing.
+It downloads half an object's worth at once (`ExtentPrefetch`), and fills one object while two are uploaded.
+
+| a pass | does |
+|---|---|
+| Once newly dead bytes are a 32nd of the live ones | Retires dead objects. If dead bytes still exceed a 16th, it rewrites the emptiest objects |
+| Every six hours, besides that | Rewrites every object with a deleted topic's messages, or with those that compaction has removed |
+| | Merges a quiet journal's evicted objects if their extents average under 1 MiB and are kept for two days or more. What is kept for over two weeks is merged again weekly |
+| | Lists the journal's folder, to find lost objects and orphans. An orphan is retired only if it can never count. One of an epoch that the journal's history lacks is left alone until that loss has been accepted. If an orphan has evicted messages, and [the mark](../../docs/internals/tiering.md#proof) doesn't cover the map's object for them, that is read first. If it is damaged, it is mended from the orphan (`Orphans`) |
+
+**A deleted topic's objects are retired within six hours, plus the time that it takes to rewrite them.** For a topic that was hot, that can be all of its
+journal's objects. A node rewrites about 0.4 TB an hour, so with backups a day is enough for up to 2 TB.
+
+A retired object is deleted after ten minutes, unless one of these holds it back:
+
+- A kept backup needs it. If all its messages have expired, only the latest backup counts. They must have expired under the settings of every backup that names them, so the leader must have led,
+  and seen no change of their retention, since they were written or for 13.5 hours (`RetentionHistory`). An earlier restore starts such a partition after them.
+- A replica of the journal is out of sync. The grace is then twelve hours, since that replica's map counts if the other two are lost.
+- A loss has been accepted anywhere in the cluster. What looks dead may then be the only copy of what was lost, so nothing is deleted until an operator runs `quire tier resume-deletion`.
+- A restored cluster's predecessor wrote it, and the operator hasn't [taken that prefix over](../../docs/operate/backup.md#the-old-prefix). The first thorough pass after that sweeps up all such objects.
+
+In a bucket with versions, a deletion adds a marker, and then lists the key's versions and erases them (`S3Deletions`). Whatever interrupts that leaves the key **hidden**.
+Each thorough pass, and each deletion of old backups, lists the hidden keys in its folders, and erases those that it would delete if they were visible (`HiddenKeys`).
+
+The periods above are the defaults. All are multiples of `bucket.upload.seconds` or parts of `bucket.local.seconds` (`Timetable`).
+
+- A pass holds about 150 bytes for each of its journal's objects: 13 MB for a hot journal's week.
+- Backups keep deleted and rewritten objects for up to thirteen hours. For that long after a change of leader, they also keep the messages from before it that expire.
+
+| it loses | Quire |
+|---|---|
+| An object, before its eviction, if the proof, a sample, a listing or the eviction's GET shows it. One that it refuses three times while it serves others counts too | Uploads it again from the leader's disk |
+| The latest manifest or catalog, or a backup's copy | Makes it again. Each backup looks for the copies, an hourly check for all three, and `quire tier verify` reads them |
+| An object, after its eviction | Names it in `quire status`. Reads of it fail, and nothing is skipped. Put it back, or delete the records up to its end |
+| A run of the map | Makes the map anew from the objects' directories, once a reader or the leader has met the loss. Of several copies it takes one that it has read whole. A partition whose objects are gone too, or whose several copies are all damaged, keeps what follows the last gap. `quire status` names it, and the journal makes no pass until those objects are back or those records deleted |

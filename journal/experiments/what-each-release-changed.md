@@ -5,6 +5,15 @@
 
 ## 0.4.0
 
+### Added
+
+- **The [console](../../docs/use/console.md) creates topics and queues, sends messages, gives a client's settings, and shows each quota against its use.** It shows `public.pem` to browsers that use a name which only that has.
+- **A tenant can [scrape its own lag and queues](../../docs/use/monitoring.md)** at `/api/metrics`.
+- **`quire queue create` and `alter`** make a queue with safe settings, and `quire queue consume --exec` runs a command for each job. `quire queue list` has SQS's queues too.
+- **`quire status`, the console and the metrics say [who is busy](../../docs/operate/monitoring.md#who-is-busy):** partitions, and tenants by writes, reads, requests and time throttled. They show quiet partitions' latency apart from hot ones'. In `quire status` that is a second table, after a blank line.
+- **[Several nodes can share a machine](../../docs/operate/sizing.md#several-nodes-on-one-machine),** with a systemd unit for that. Controllers now spread over hosts as well as racks.
+- **[Amazon SQS's API](../../docs/use/sqs.md) for standard queues,** on the client port, so any language can use queues. It works once the upgrade is finalised. With logins, it also needs `sqs.key` in every node's `security.dir`. `quire tenant access-key` shows a login's key.
+
 ### Fixed
 
 **Clients**

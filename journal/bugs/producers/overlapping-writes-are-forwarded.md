@@ -52,3 +52,11 @@ One that refreshes its metadata while its forwarded writes are over 6 s behind.
   If the leader changes again before the retry, the batch is stored twice. kafkajs gets no receipts, since its retry may go to another partition.
 - **A round waits** for up to its request's timeout, or a minute, while it crosses a full link or the new leader says that it is at work on it (`FrontEndCalls`).
   If it fails, or there is no such sign for 3 s, the waiting writes are refused, and the client looks for the leader itself.
+
+| producer | the old leader is healthy, or demoted for its disk | it is stopping, in maintenance, or demoted for another reason |
+|---|---|---|
+| Java without idempotence, once its requests have overlapped | Forwarded and acknowledged, until the client next refreshes its metadata | Stored in order, and then refused. The retry is answered with the stored offset |
+| kafkajs without idempotence, once its `send`s have overlapped | The same | Refused, so they may be reordered |
+| Any with `acks=0` | The same | The connection closes, and what was sent until the client sees that is lost |
+
+A leader that fails, or can't reach its successor, forwards nothing.
