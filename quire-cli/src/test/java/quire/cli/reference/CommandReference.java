@@ -91,12 +91,15 @@ final class CommandReference {
                 UsageMessageSpec.SECTION_KEY_PARAMETER_LIST,
                 help -> UNDESCRIBED_PARAMETER.matcher(help.parameterList()).replaceAll(""));
         page.append("\n%s %s\n\n".formatted(name.indexOf(' ') == name.lastIndexOf(' ') ? "##" : "###", name));
-        if (command.getParent() != null && own.isEmpty() && !command.getSubcommands().isEmpty()) {
+        if (command.getParent() != null
+                && own.isEmpty()
+                && !command.getSubcommands().isEmpty()) {
             page.append(String.join(" ", command.getCommandSpec().usageMessage().description()))
                     .append('\n');
         } else {
             page.append("```\n%s\n```\n"
-                    .formatted(command.getUsageMessage(CommandLine.Help.Ansi.OFF).strip()));
+                    .formatted(
+                            command.getUsageMessage(CommandLine.Help.Ansi.OFF).strip()));
         }
         command.getSubcommands().values().stream()
                 .distinct()

@@ -30,13 +30,13 @@ final class BucketMetrics {
                 "1 while this node's requests to the bucket fail.");
         out.gauge(
                 "quire.bucket.waiting.bytes", status.waitingBytes(), "Committed, and not yet uploaded and read back.");
-        out.gauge("quire.bucket.waiting.seconds", status.waitedMillis() / 1e3, "The age of the oldest message that awaits its upload or read-back.");
+        out.gauge(
+                "quire.bucket.waiting.seconds",
+                status.waitedMillis() / 1e3,
+                "The age of the oldest message that awaits its upload or read-back.");
         out.gauge("quire.bucket.stored.bytes", status.storedBytes(), "Messages in the bucket, retained or not.");
         out.gauge("quire.bucket.retained.bytes", status.liveBytes(), "Messages in the bucket that are still retained.");
-        out.gauge(
-                "quire.bucket.evicted.bytes",
-                status.evictedBytes(),
-                "Retained messages that only the bucket has.");
+        out.gauge("quire.bucket.evicted.bytes", status.evictedBytes(), "Retained messages that only the bucket has.");
         out.gauge("quire.bucket.retired.objects", status.retiredObjects(), "Waiting to be deleted.");
         out.gauge(
                 "quire.bucket.backup.lag.seconds",
@@ -45,7 +45,12 @@ final class BucketMetrics {
 
         status.requests().forEach((request, counts) -> {
             String kind = request.name().toLowerCase(Locale.ROOT);
-            out.counter("quire.bucket.requests", counts.requests(), "Requests to the bucket, including retries.", "request", kind);
+            out.counter(
+                    "quire.bucket.requests",
+                    counts.requests(),
+                    "Requests to the bucket, including retries.",
+                    "request",
+                    kind);
             out.counter("quire.bucket.failures", counts.failures(), "Tries that failed.", "request", kind);
             out.counter("quire.bucket.bytes", counts.bytes(), "Sent or received.", "request", kind);
         });

@@ -41,7 +41,10 @@ final class LagMetrics {
                 "quire.lag.age.seconds",
                 answer.age().toMillis() / 1e3,
                 "How long ago lags and tenants' sizes were measured.");
-        out.flag("quire.lag.complete", all.complete(), "0 if the last measurement of lag missed some partitions or groups.");
+        out.flag(
+                "quire.lag.complete",
+                all.complete(),
+                "0 if the last measurement of lag missed some partitions or groups.");
         out.gauge(
                 "quire.cluster.lag.messages",
                 all.groups().stream()

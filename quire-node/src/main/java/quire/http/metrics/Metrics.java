@@ -114,7 +114,10 @@ public final class Metrics {
 
     private void node(NodeStatusReport report) {
         out.flag("quire.node.ready", report.notReady().isEmpty(), "1 if /health/ready says so.");
-        out.flag("quire.disk.full", report.engine().space() == Store.Space.FULL, "1 while the node refuses writes for lack of space.");
+        out.flag(
+                "quire.disk.full",
+                report.engine().space() == Store.Space.FULL,
+                "1 while the node refuses writes for lack of space.");
         out.gauge("quire.node.id", report.id(), "The node's id.");
         QuorumStatus quorum = report.quorum();
         if (quorum != null) {
@@ -126,7 +129,10 @@ public final class Metrics {
 
     private void groups(GroupStats groups) {
         out.gauge("quire.groups.memory.bytes", groups.usedBytes(), "The heap that consumer groups take, as estimated.");
-        out.gauge("quire.groups.memory.limit.bytes", groups.budgetBytes(), "The most heap that consumer groups may take.");
+        out.gauge(
+                "quire.groups.memory.limit.bytes",
+                groups.budgetBytes(),
+                "The most heap that consumer groups may take.");
         out.gauge("quire.groups.unloaded", groups.unloadedGroups(), "Groups that are loading, or wait for memory.");
     }
 
@@ -208,7 +214,8 @@ public final class Metrics {
         out.counter("quire.replication.messages", counters.replicationMessages(), "Sent to other nodes.");
         out.counter("quire.copied.bytes", counters.copiedBytes(), "Copied for replicas too far behind to follow.");
         out.counter("quire.metadata.commits", counters.metadataCommits(), "Controller commits applied here.");
-        out.counter("quire.metadata.bytes", counters.metadataBytes(), "The size of the controller commits applied here.");
+        out.counter(
+                "quire.metadata.bytes", counters.metadataBytes(), "The size of the controller commits applied here.");
     }
 
     private void background(BackgroundBudget budget) {
@@ -232,7 +239,10 @@ public final class Metrics {
 
     private void moves(BrokerStatus.Moves moves) {
         out.counter("quire.partition.moves", moves.received(), "Partitions moved into journals that this node leads.");
-        out.gauge("quire.partition.moves.unfinished", moves.unfinished(), "Partitions that are moving to this node, and aren't served yet.");
+        out.gauge(
+                "quire.partition.moves.unfinished",
+                moves.unfinished(),
+                "Partitions that are moving to this node, and aren't served yet.");
         out.gauge("quire.partition.moves.stuck", moves.stuck(), "Moves that have been unfinished for some seconds.");
     }
 
@@ -250,7 +260,10 @@ public final class Metrics {
             out.gauge("quire.journal.lag.entries", replica.lagEntries(), "How far its slowest follower is behind.", id);
             out.gauge("quire.journal.in.sync.replicas", inSync.size(), "Running members of its in-sync set.", id);
             out.gauge(
-                    "quire.journal.partitions", cluster.catalog().partitionsIn(replica.journal()), "Partitions in the journal.", id);
+                    "quire.journal.partitions",
+                    cluster.catalog().partitionsIn(replica.journal()),
+                    "Partitions in the journal.",
+                    id);
         }
     }
 

@@ -141,14 +141,15 @@ public final class Settings {
             "The event loops that serve Kafka clients; 0 gives one for every two cores, and four at most. A node"
                     + " whose share of the machine is one core or less gets one."));
 
-    public static final Setting<Integer> BUSY_TURN_US = define(Setting.integer(
-            "busy.turn.us",
-            -1,
-            -1,
-            10_000,
-            "Microseconds for which a busy event loop gathers work before it serves it. That saves CPU, and adds about three"
-                    + " times as long to a write. With -1, a node with two cores or fewer uses 2000, or 4000 if its share of a machine"
-                    + " is one core or less. A larger node uses up to 1000, and only while its cores are over 60% busy."));
+    public static final Setting<Integer> BUSY_TURN_US = define(
+            Setting.integer(
+                    "busy.turn.us",
+                    -1,
+                    -1,
+                    10_000,
+                    "Microseconds for which a busy event loop gathers work before it serves it. That saves CPU, and adds about three"
+                            + " times as long to a write. With -1, a node with two cores or fewer uses 2000, or 4000 if its share of a machine"
+                            + " is one core or less. A larger node uses up to 1000, and only while its cores are over 60% busy."));
 
     /**
      * Spares applications creating their topics; that gain was not measured. It is off because a mistyped name would
