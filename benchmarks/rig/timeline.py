@@ -17,7 +17,7 @@ from .operators import Operator
 
 EVERY_SECONDS = 2
 CORE_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
-SERIES = re.compile(r"^((?:jvm_gc_seconds|quire_(?:ack_latency|flush_latency|appended_messages|in_sync_changes|takeovers)).*) (\S+)$", re.MULTILINE)
+SERIES = re.compile(r"^((?:jvm_gc_seconds|quire_(?:ack_latency|flush_latency|appended_messages|in_sync_changes|takeovers|held_back|quiet_late)).*) (\S+)$", re.MULTILINE)
 LAST_MACHINES = 3
 
 
@@ -99,6 +99,8 @@ def rows(grown):
         "commit p50, ms": quantile_ms(grown, "quire_ack_latency_seconds", 0.5),
         "commit p99, ms": quantile_ms(grown, "quire_ack_latency_seconds", 0.99),
         "thousand messages led a second": grown["quire_appended_messages_total"] / 1000,
+        "quiet writes late, part of the time": grown["quire_quiet_late_seconds_total"],
+        "busy tenants held back, part of the time": grown["quire_held_back_seconds_total"],
         "in-sync changes a minute": 60 * grown["quire_in_sync_changes_total"],
     }
 

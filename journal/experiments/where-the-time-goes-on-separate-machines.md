@@ -166,3 +166,7 @@ The nodes' records were too large to fetch, and the machines were given back bef
 | Commit p50; p99, ms | 27; 447 | 32; 764 |
 
 So these two mostly waited for others. Twelve nodes were called saturated at some time. Whether the tail is that of slow hosts or of shares that were cut in vain, as on six nodes, can't be told from what is left.
+
+## Six nodes, with their faults
+
+**The question.** With a broken link no longer taken for weakness, do six nodes keep hot tenants up for five minutes, through a destroyed machine and a roll, and with a bucket? If they fall behind, what holds the writes back?

@@ -225,7 +225,8 @@ final class ModelCluster {
                     .map(this::node)
                     .filter(node -> node.isRunning()
                             && (node.id() == row.leader() || !node.condition().holdsUpCommits())
-                            && !traffic.isSwampedBy(row, node.id()))
+                            && !traffic.isSwampedBy(row, node.id())
+                            && !traffic.isCutOffFromLeader(row, node.id()))
                     .map(NodeInfo::member)
                     .toList();
             if (members.size() >= JournalRow.MIN_COPIES && !members.equals(row.inSync())) {

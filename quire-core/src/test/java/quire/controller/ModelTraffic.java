@@ -62,6 +62,9 @@ final class ModelTraffic {
     /** Nodes that see a queue on the way to their clients. */
     final Set<Integer> filledByClients = new HashSet<>();
 
+    /** Pairs of nodes that don't reach each other, though the controller reaches both. */
+    final Set<Set<Integer>> brokenLinks = new HashSet<>();
+
     /** How long hot partitions' writes wait for their leader's link, whichever node that is. */
     double pacingMicros;
 
@@ -228,6 +231,10 @@ final class ModelTraffic {
     private boolean isHoldingBack(int node) {
         return holdsBack
                 && state.topology().journals().stream().anyMatch(row -> row.leader() == node && excess(row) > 1);
+    }
+
+    boolean isCutOffFromLeader(JournalRow row, int node) {
+        return node != row.leader() && brokenLinks.contains(Set.of(row.leader(), node));
     }
 
     /** Of the partition that is furthest behind. */

@@ -107,6 +107,27 @@ class PeakFaultsTest {
         assertThat(run.cluster.handovers).isEmpty();
     }
 
+    /** Each is dropped by the other, and no lighter load would bring it back. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 16, 17, 18, 19})
+    void twoNodesThatDoNotReachEachOtherKeepTheirShares(int seed) {
+        var run = new Run(seed);
+        JournalRow shared = run.cluster.journals(JournalKind.HOT).getFirst();
+        int follower = shared.replicasBut(shared.leader()).getFirst();
+        run.traffic.brokenLinks.add(Set.of(shared.leader(), follower));
+
+        run.cluster.run(120);
+
+        assertThat(run.cluster.state.topology().journal(shared.id()).memberOn(follower))
+                .isNull();
+        assertThat(IntStream.range(0, run.nodes).filter(run.cluster::isRelieved))
+                .isEmpty();
+        assertThat(run.cluster.moves()).isEmpty();
+        run.traffic.brokenLinks.clear();
+        run.cluster.run(5);
+        run.assertAsBefore();
+    }
+
     /** Nothing may make a fragile client change nodes, so the node can shed only what it follows. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})

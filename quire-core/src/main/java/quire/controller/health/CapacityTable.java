@@ -9,10 +9,13 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.health.NodeCapacity.Cause;
+import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeCondition;
@@ -43,7 +46,7 @@ public final class CapacityTable {
     private final Map<Integer, NodeCapacity> capacities = new HashMap<>();
     private final Map<Integer, Member> members = new HashMap<>();
 
-    /** One that has yet to catch up after an absence hasn't fallen out of any in-sync set. */
+    /** One that has yet to catch up after an absence, or after a broken link, hasn't fallen out of any in-sync set. */
     private final Set<Integer> caughtUp = new HashSet<>();
 
     /** Those that were late with their own commits in the last second. */
@@ -251,10 +254,14 @@ public final class CapacityTable {
     /** Its delays as a follower and as a leader, as multiples of its peers', as far as they were measured. */
     private double[] latenessOf(NodeInfo node, List<JournalRow> held, Set<Integer> lateFollowers) {
         int id = node.id();
-        if (held.stream()
-                .noneMatch(row ->
-                        row.hasLeader() && !row.isMoving() && !row.inSync().contains(node.member()))) {
+        List<JournalRow> missed = held.stream()
+                .filter(row ->
+                        row.hasLeader() && !row.isMoving() && !row.inSync().contains(node.member()))
+                .toList();
+        if (missed.isEmpty()) {
             caughtUp.add(id);
+        } else if (isCutOffFromSome(id, held, missed)) {
+            caughtUp.remove(id);
         } else if (caughtUp.contains(id)) {
             return new double[] {NodeCapacity.LATEST};
         }
@@ -265,6 +272,21 @@ public final class CapacityTable {
         return DoubleStream.of(asFollower, asLeader)
                 .filter(ratio -> !Double.isNaN(ratio))
                 .toArray();
+    }
+
+    /**
+     * Whether it has been dropped for its links to some leaders, which less load wouldn't mend. A node that is too weak falls
+     * behind in hot journals first. This one misses those leaders' light journals too, and keeps up with all of another's.
+     */
+    private static boolean isCutOffFromSome(int id, List<JournalRow> held, List<JournalRow> missed) {
+        Set<Integer> droppedBy = leadersOf(missed.stream());
+        return droppedBy.equals(leadersOf(missed.stream().filter(row -> row.kind() != JournalKind.HOT)))
+                && !droppedBy.containsAll(
+                        leadersOf(held.stream().filter(row -> row.hasLeader() && row.leader() != id)));
+    }
+
+    private static Set<Integer> leadersOf(Stream<JournalRow> rows) {
+        return rows.map(JournalRow::leader).collect(Collectors.toSet());
     }
 
     private static boolean hasPassingWork(int id, List<JournalRow> held) {
