@@ -51,7 +51,7 @@ Where the second set's time went, over 40 s at 150,000 a second. The ninth decil
 
 ## Thirty nodes
 
-**The question.** With the new data path, where does the time go at the brief's size: 150,000 partitions, and 30,000 tenants with their own connections and groups? The rate is lowered if the relay can't carry it.
+**The question.** With the new data path, where does the time go at the target's size: 150,000 partitions, and 30,000 tenants with their own connections and groups? The rate is lowered if the relay can't carry it.
 
 Thirty machines of six cores and 24 of four ran 847b5630, with one group for each tenant. Their hosts were as overloaded.
 
