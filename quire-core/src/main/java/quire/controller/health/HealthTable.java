@@ -146,7 +146,9 @@ public final class HealthTable {
                     certain.add(NodeCondition.SLOW_ANSWERS);
                 }
                 boolean isLate = readings.ratioAsFollower(node.id()) > NodeCapacity.LATE || capacities.isInSurge();
-                historyOf(node).observe(signs, certain, seconds, !isLate, isOnFullLink && !isNarrow);
+                // Links fill behind a slow disk too, but no link slows a flush.
+                boolean isLinkTheLimit = isOnFullLink && !isNarrow && !readings.hasSlowDisk(node.id(), topology);
+                historyOf(node).observe(signs, certain, seconds, !isLate, isLinkTheLimit);
             }
         }
         capacities.review(topology, held, this::historyOf, node -> carriesLessThanMost(node, topology), seconds);

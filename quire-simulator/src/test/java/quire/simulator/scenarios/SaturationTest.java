@@ -171,6 +171,21 @@ class SaturationTest {
         assertThat(busy.condition()).isEqualTo(NodeCondition.SLOW_WRITES);
     }
 
+    @Test
+    void aFullLinkDoesNotExcuseASlowDisk() {
+        Skew.quiet(cluster, partitions);
+        serveConsumers(40);
+        cluster.network().limitLinksOf(busy, 30_000);
+        busy.reportQueueToClients();
+        serveConsumers(5);
+        assertThat(busy.condition()).isEqualTo(NodeCondition.HEALTHY);
+
+        busy.slowDisk(ofMillis(100));
+        serveConsumers(6);
+
+        assertThat(busy.journalsLed()).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource({"800, 2500, true", "800, 3500, false", "100, 2000, false"})
     void aNodeThatHasLatelyWaitedLongForCpuMayBeSilentTwiceAsLong(int waitMillis, int silentMillis, boolean isSpared) {
