@@ -22,7 +22,8 @@ class StopInTurnsTest {
             SimulatedCluster.withNodes(4).controllers(3).pool(4, 0).start();
     private final SimulatedNode node = cluster.nodes().getLast();
     private final List<SimulatedPartition> led = IntStream.range(0, 48)
-            .mapToObj(tenant -> cluster.createTopic("shop" + tenant + ".orders", 1, Map.of()).getFirst())
+            .mapToObj(tenant -> cluster.createTopic("shop" + tenant + ".orders", 1, Map.of())
+                    .getFirst())
             .toList()
             .stream()
             .filter(partition -> partition.leader() == node)
