@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.ServingState;
+import quire.feature.queues.state.QueueEntry;
 import quire.feature.queues.state.Queues;
 import quire.model.OffsetRange;
 import quire.model.PieceIds;
@@ -241,6 +242,17 @@ final class Inspector {
                                 .anyMatch(queue -> queue.firstDyingOffset() == partition.history.startOffset()));
     }
 
+    /** A sealed piece keeps only the first few of a queue's unfinished messages. */
+    private boolean keepsAWholeRow(SimulatedNode node, SimulatedPartition partition, int journal) {
+        return cluster.clusterVersion() >= QueueEntry.CutSealedRow.FIRST_VERSION
+                && node.process() instanceof NodeProcess process
+                && process.store.existing(journal) instanceof Replica replica
+                && node.piecesOf(partition, journal).stream()
+                        .filter(held -> held.piece().sealed())
+                        .flatMap(held -> replica.state().machine(Queues.TYPE).of(held.id()).stream())
+                        .anyMatch(queue -> queue.cutOffset().isPresent());
+    }
+
     /** What retention or deletion has still to do, if nothing more is written; empty if nothing. */
     Optional<String> backlog() {
         for (SimulatedPartition partition : cluster.partitions()) {
@@ -282,6 +294,9 @@ final class Inspector {
         }
         for (int journal : partition.pieces.journals()) {
             for (SimulatedNode node : cluster.nodes()) {
+                if (keepsAWholeRow(node, partition, journal)) {
+                    return node + " keeps a queue's whole row with a sealed piece of " + partition;
+                }
                 for (Partition held : node.piecesOf(partition, journal)) {
                     int number = held.piece().number();
                     boolean isOpen = journal == partition.journal()

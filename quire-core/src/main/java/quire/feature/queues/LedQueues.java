@@ -37,6 +37,7 @@ final class LedQueues {
             new Drains(pieceId -> queuesOf(pieceId).stream().noneMatch(ActiveQueue::isBurying), this::stirQueuesOf);
 
     private final JournalContext journal;
+    private final SealedRowCutter cutter = new SealedRowCutter(this);
     private final Long2ObjectLinkedOpenHashMap<List<ActiveQueue>> byPiece = new Long2ObjectLinkedOpenHashMap<>();
     private final SequencedSet<ActiveQueue> stirred = new LinkedHashSet<>();
     private final NavigableSet<ActiveQueue> byDeadline =
@@ -260,6 +261,7 @@ final class LedQueues {
         drains.tick(nowMillis);
         letterDrains.tick(nowMillis);
         if (log.isOpen()) {
+            cutter.tick();
             committed().piecesWithDying().forEach(pieceId -> activateIf(pieceId, QueueState::hasDying));
             if (parkedSettingsVersion != node.catalog().groups().version()) {
                 parkedSettingsVersion = node.catalog().groups().version();

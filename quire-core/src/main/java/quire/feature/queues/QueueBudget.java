@@ -7,6 +7,7 @@ import quire.feature.queues.delivery.Deliveries;
 import quire.feature.queues.state.Queues;
 import quire.feature.queues.state.Range;
 import quire.model.metadata.HeapLimits;
+import quire.model.metadata.JournalKind;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
 import quire.spi.HeapRoom;
@@ -15,7 +16,8 @@ import quire.spi.JournalContext;
 /**
  * Bounds the queues' part of one journal's state, which travels whole to a replica that catches up. It goes by each row's
  * {@linkplain QueueState#weightOf weight}, so no acknowledgement is ever refused for lack of room. Every replica holds that state, so a journal
- * has an even share of the smallest heap among them. It may borrow from other journals while its nodes hold little in all.
+ * has an even share of the smallest heap among them. Groups' journals hold no queues, and get none.
+ * A journal may borrow from the others while its nodes hold little in all.
  */
 public final class QueueBudget {
     public static final int MAX_GROUPS_PER_PARTITION = 200;
@@ -113,7 +115,7 @@ public final class QueueBudget {
                 if (topology.node(id) instanceof NodeInfo replica && replica.heapBytes() > 0) {
                     nodeBytes = Math.min(nodeBytes, replica.heapBytes() / HeapLimits.BYTES_PER_QUEUE_BYTE);
                     long replicas = topology.journals().stream()
-                            .filter(row -> row.replicas().contains(id))
+                            .filter(row -> row.kind() != JournalKind.GROUPS && row.replicas().contains(id))
                             .count();
                     journalBytes = Math.clamp(
                             replica.heapBytes() / HeapLimits.BYTES_PER_QUEUE_BYTE / Math.max(1, replicas),

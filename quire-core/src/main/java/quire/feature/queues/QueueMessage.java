@@ -52,7 +52,7 @@ public sealed interface QueueMessage extends Message {
     @Since(2)
     record ListGroups(int journal, long id, long partitionId) implements QueueMessage, JournalMessage {}
 
-    /** Which groups have a queue or an enrolment in any of these partitions? Nothing stores it, so any build that knows it is asked. */
+    /** Which groups have a queue or an enrolment in any of these partitions? Only a leader that serves them all answers. Nothing stores it, so any build that knows it is asked. */
     @Since(ListQueues.FIRST_VERSION)
     record ListQueues(int journal, long id, List<Long> partitionIds) implements QueueMessage, JournalMessage {
         static final int FIRST_VERSION = 3;

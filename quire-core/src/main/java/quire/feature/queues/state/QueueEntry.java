@@ -67,7 +67,21 @@ public sealed interface QueueEntry extends FeaturePayload {
     @Since(2)
     record ReserveQueue(long pieceId, String group, long sparedUntilMillis) implements QueueEntry {}
 
+    /**
+     * The piece is sealed, and a later one has the queue. So its own row forgets all from that offset on. Should a restore or an accepted
+     * loss go back to the row, those messages come again.
+     */
+    @Since(CutSealedRow.FIRST_VERSION)
+    record CutSealedRow(long pieceId, String group, long offset) implements QueueEntry {
+        public static final int FIRST_VERSION = 3;
+    }
+
     Kinds<FeaturePayload> KINDS = new Kinds<FeaturePayload>("journal entry")
+            .add(
+                    139,
+                    CutSealedRow.class,
+                    (m, out) -> out.int64(m.pieceId()).string(m.group()).int64(m.offset()),
+                    in -> new CutSealedRow(in.int64(), in.string(), in.int64()))
             .add(
                     128,
                     StartQueue.class,

@@ -1,7 +1,9 @@
 package quire.feature.queues.state;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import quire.model.OffsetGaps;
 
 /** One queue's committed state. {@link QueueRow} explains the fields. */
@@ -10,6 +12,12 @@ public final class QueueState {
 
     /** A queue with bundles may take so many messages out of them, though there is no room. */
     private static final int UNBUNDLED_MESSAGES = 128;
+
+    /**
+     * How many unfinished messages, and how many stretches, a sealed piece's row keeps. With none, one stuck message would bring back
+     * every later one when a restore goes back to the row.
+     */
+    private static final int KEPT_WHEN_SEALED = 4;
 
     private record Status(Fate fate, int deliveries, long dueMillis) {
         static final Status NEW = new Status(Fate.AVAILABLE, 0, 0);
@@ -119,6 +127,20 @@ public final class QueueState {
     /** Whether it has passed over any delayed message, or has yet to examine some before an offset. */
     public boolean hasUnadmittedBefore(long offset) {
         return !delays.isEmpty() || nextOffset < offset;
+    }
+
+    /** Where {@link QueueEntry.CutSealedRow} should cut it. Empty if it is small enough. */
+    public OptionalLong cutOffset() {
+        LongStream loose = unfinished.runs().stream()
+                .limit(KEPT_WHEN_SEALED + 1)
+                .flatMapToLong(run -> LongStream.range(run.from(), run.to()).limit(KEPT_WHEN_SEALED + 1));
+        LongStream stretches = delays.stretches().stream().mapToLong(Stretch::from);
+        return Stream.of(
+                        loose.skip(KEPT_WHEN_SEALED),
+                        stretches.skip(KEPT_WHEN_SEALED),
+                        bundles.all().stream().mapToLong(Bundle::from))
+                .flatMapToLong(offsets -> offsets)
+                .min();
     }
 
     public Totals totals() {

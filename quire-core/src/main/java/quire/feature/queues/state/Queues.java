@@ -4,13 +4,16 @@ import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.entry.Entry;
+import quire.model.entry.Payload;
 import quire.model.metadata.Topic;
 import quire.spi.JournalStateMachine;
 import quire.spi.JournalStateMachine.Arrival;
@@ -20,7 +23,7 @@ import quire.spi.PieceView;
 import quire.spi.SparseRows;
 import quire.spi.StateMachineType;
 
-/** The queues of one journal's pieces. Nothing changes those of a sealed piece, which go on in its successor. */
+/** The queues of one journal's pieces. Those of a sealed piece go on in its successor, and only a {@linkplain QueueEntry.CutSealedRow cut} changes them here. */
 public final class Queues implements JournalStateMachine {
     public static final StateMachineType<Queues> TYPE =
             new StateMachineType<>(8, QueueEntry.KINDS, List.of(QueueRow.class), Queues::new);
@@ -37,6 +40,7 @@ public final class Queues implements JournalStateMachine {
         final Object2LongOpenHashMap<String> weightByTenant = new Object2LongOpenHashMap<>();
         final NavigableMap<Long, Integer> dyingQueuesByPiece = new TreeMap<>();
         final NavigableMap<Long, Integer> parkingQueuesByPiece = new TreeMap<>();
+        final NavigableSet<Long> piecesToCut = new TreeSet<>();
         long weight;
         int queues;
 
@@ -108,19 +112,42 @@ public final class Queues implements JournalStateMachine {
         return List.copyOf(summary().parkingQueuesByPiece.keySet());
     }
 
+    /** The sealed ones with a row that has a {@link QueueState#cutOffset}. */
+    public List<Long> piecesToCut() {
+        return List.copyOf(summary().piecesToCut);
+    }
+
     private Summary summary() {
         if (summary == null) {
             Summary fresh = new Summary();
             byPiece.keys().forEach((long pieceId) -> of(pieceId).forEach(queue -> fresh.count(pieceId, queue, 1)));
             summary = fresh;
+            byPiece.keys().forEach((long pieceId) -> reconsiderCut(pieceId, isSealed(pieceId)));
         }
         return summary;
     }
 
+    private void reconsiderCut(long pieceId, boolean isSealed) {
+        if (isSealed && of(pieceId).stream().anyMatch(queue -> queue.cutOffset().isPresent())) {
+            summary().piecesToCut.add(pieceId);
+        } else if (summary != null) {
+            summary.piecesToCut.remove(pieceId);
+        }
+    }
+
+    private boolean isSealed(long pieceId) {
+        return journal.partition(pieceId) instanceof PieceView piece
+                && piece.piece().sealed();
+    }
+
     @Override
     public void apply(Entry entry) {
+        if (entry.payload() instanceof Payload.SealPieces(var pieceIds)) {
+            pieceIds.forEach(pieceId -> reconsiderCut(pieceId, isSealed(pieceId)));
+        }
         if (!(entry.payload() instanceof QueueEntry change)
-                || !(openPiece(change.pieceId()) instanceof PieceView piece)) {
+                || !(journal.partition(change.pieceId()) instanceof PieceView piece)
+                || piece.piece().sealed() != (change instanceof QueueEntry.CutSealedRow)) {
             return;
         }
         QueueState queue = findAtAnyStage(piece.id(), change.group());
@@ -168,6 +195,12 @@ public final class Queues implements JournalStateMachine {
                         && queue.generation() == cleaned.generation()
                         && piece.piece().hasCopy(cleaned.copyNumber())) {
                     edit(piece.id(), queue, () -> queue.countExpired(cleaned.count()));
+                }
+            }
+            case QueueEntry.CutSealedRow cut -> {
+                if (queue != null) {
+                    replace(piece.id(), queue, new QueueState(queue.row().before(cut.offset())));
+                    reconsiderCut(piece.id(), true);
                 }
             }
             case QueueEntry.UpdateQueue update -> {
@@ -243,6 +276,7 @@ public final class Queues implements JournalStateMachine {
     @Override
     public void onDeleted(long pieceId, long nowMillis) {
         of(pieceId).forEach(queue -> replace(pieceId, queue, null));
+        reconsiderCut(pieceId, false);
     }
 
     @Override
@@ -270,6 +304,7 @@ public final class Queues implements JournalStateMachine {
                     QueueRow kept = row.nextOffset() > piece.nextOffset() ? row.before(piece.nextOffset()) : row;
                     replace(arrival.pieceId(), null, new QueueState(kept.retimed(0, entry.timeMillis())));
                 }
+                reconsiderCut(piece.id(), piece.piece().sealed());
             }
         }
     }
