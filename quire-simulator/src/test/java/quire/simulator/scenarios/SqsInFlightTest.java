@@ -93,7 +93,7 @@ class SqsInFlightTest extends QueueStory {
         assertThat(say(999, 1000, Acknowledgement.Type.ACCEPT)).isEqualTo(QueueResult.OK);
         double oneRow = queuesFullness();
         jobs.moveTo(anotherJournalFor(jobs));
-        cluster.giveNewNodes(Build.THIS);
+        cluster.nodes().forEach(node -> node.install(Build.THIS));
         cluster.nodes().forEach(SimulatedNode::restart);
         cluster.healAndSettle();
         assertThat(queuesFullness() / oneRow).isEqualTo(2);
