@@ -25,7 +25,8 @@ SQS's API has an SDK in every language, and the job frameworks speak it.
   Then it stopped at 59,450, at a cap of 2 MiB for a tenant. That cap bounded nothing that the journal's 8 MiB doesn't, so a tenant now has half of that, as it has of a smaller share. Two tenants can fill a journal where it took four.
   Three real nodes then held 86,283 with heaps of 1 GB, where four shares of the heap bind, and 120,000 with 2 GB.
   `SqsInFlightTest` moves and restarts a row of 120,000 ranges. Counting ranges rather than messages would allow more on small heaps, but then a deletion, which splits a range, could be refused for lack of room.
-  The test also showed that a moved queue's row stays with its sealed piece, and counts against the room there until retention takes the piece. Freeing it needs an entry that says the handoff has committed.
+  The test also showed that a moved queue's row stays with its sealed piece, and counted against the room there until retention took the piece. [It is now cut short](../bugs/queues/a-moved-queue-kept-its-room.md).
+  Those figures were from before a cluster's first consumer group. Its journals then took shares of the heap that no queue could use, which left 104,000 and 50,000. They now take none, and the shares still add up to the same sixteenth.
 - **An empty answer at that limit** broke the promise to a receive without a wait. It gets `OverLimit`, as AWS's model has it. A long poll waits.
 
 The HTTP has no pipelining and no chunked requests, which no SDK sends. With `auth=none`, requests from browsers are refused, or any web page could purge a developer's queues.
