@@ -52,8 +52,12 @@ final class GroupCalls implements AutoCloseable {
     private final List<Node> nodes = new ArrayList<>();
 
     GroupCalls(Admin admin, ClientFactory clients) {
+        this(admin, new NodeCalls(clients));
+    }
+
+    GroupCalls(Admin admin, NodeCalls calls) {
         this.admin = admin;
-        this.calls = new NodeCalls(clients);
+        this.calls = calls;
     }
 
     /** Empty unless it is a consumer group, of either protocol. */

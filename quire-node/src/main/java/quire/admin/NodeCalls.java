@@ -39,7 +39,11 @@ final class NodeCalls implements AutoCloseable {
     private @Nullable ApiException refusal;
 
     NodeCalls(ClientFactory clients) {
-        var config = new AdminClientConfig(clients.adminSettings());
+        this(clients, clients.adminSettings());
+    }
+
+    NodeCalls(ClientFactory clients, Map<String, Object> settings) {
+        var config = new AdminClientConfig(settings);
         patience = Duration.ofMillis(config.getInt(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG));
         var log = new LogContext();
         var selector = new Selector(

@@ -1,6 +1,7 @@
 package quire.admin;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
@@ -31,6 +32,7 @@ import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.utils.Utils;
+import quire.kafka.quota.RecentRefusals;
 
 /**
  * A redrive's membership of the consumer group that keeps its place. All redrives join as the same static member, so each fences the one
@@ -51,7 +53,9 @@ final class RedriveLedger implements AutoCloseable {
 
     RedriveLedger(Admin admin, ClientFactory clients, String group) {
         this.group = group;
-        this.calls = new GroupCalls(admin, clients);
+        var settings = new HashMap<>(clients.adminSettings());
+        settings.put("client.id", RecentRefusals.REDRIVE_CLIENT_ID);
+        this.calls = new GroupCalls(admin, new NodeCalls(clients, settings));
     }
 
     /** Afterwards, the group's offsets are final until this redrive changes them. */

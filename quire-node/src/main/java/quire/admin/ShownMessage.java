@@ -1,6 +1,5 @@
 package quire.admin;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.batch.RecordFields;
@@ -31,6 +31,7 @@ public record ShownMessage(
     private static final int VALUE_BYTES = 16 << 10;
     private static final int HEADERS = 32;
     private static final int HEADER_BYTES = 256;
+    private static final int MOST_BYTES_PER_CHAR = 3;
 
     /**
      * The start of a key, a value or a header.
@@ -90,27 +91,20 @@ public record ShownMessage(
                 outcome == TopicReader.Outcome.COMMITTED ? "" : Answers.word(outcome)));
     }
 
-    /** It compares bytes, as Latin-1, so that a step may end within a character. */
+    /** Upper case depends on no neighbouring letter, as lower case does in Greek. Windows overlap, since a step may end within a character. */
     private static boolean contains(byte[] start, RecordFields rest, String text) throws IOException {
-        String wanted = folded(text.getBytes(UTF_8));
-        String window = "";
+        String wanted = text.toUpperCase(Locale.ROOT);
+        byte[] window = {};
         for (byte[] step = start; step.length > 0; step = rest.readNBytes(VALUE_BYTES)) {
-            window = window.substring(Math.max(0, window.length() - wanted.length())) + folded(step);
-            if (window.contains(wanted)) {
+            int overlap = Math.min(window.length, MOST_BYTES_PER_CHAR * wanted.length());
+            window = ByteBuffer.allocate(overlap + step.length)
+                    .put(window, window.length - overlap, overlap)
+                    .put(step)
+                    .array();
+            if (new String(window, UTF_8).toUpperCase(Locale.ROOT).contains(wanted)) {
                 return true;
             }
         }
         return false;
-    }
-
-    /** Only ASCII's letters can be put in lower case a byte at a time. */
-    private static String folded(byte[] bytes) {
-        byte[] lower = bytes.clone();
-        for (int i = 0; i < lower.length; i++) {
-            if (lower[i] >= 'A' && lower[i] <= 'Z') {
-                lower[i] = (byte) (lower[i] - 'A' + 'a');
-            }
-        }
-        return new String(lower, ISO_8859_1);
     }
 }

@@ -21,7 +21,7 @@ import quire.kafka.spec.MessageField;
 import quire.model.metadata.Quota;
 
 /** Finds what a reply to a tenant refuses, for its {@link RecentRefusals}. Errors that clients get over by themselves are left out. */
-record RefusalNotes(Caller caller, ApiKeys key, RecentRefusals refusals) {
+record RefusalNotes(Caller caller, ApiKeys key, String clientId, RecentRefusals refusals) {
     /** Larger replies are rare, and would take too long to search. */
     private static final int MOST_SEARCHED_BYTES = 16 << 10;
 
@@ -36,6 +36,9 @@ record RefusalNotes(Caller caller, ApiKeys key, RecentRefusals refusals) {
             Errors.REBALANCE_IN_PROGRESS,
             Errors.DUPLICATE_SEQUENCE_NUMBER,
             Errors.GROUP_ID_NOT_FOUND);
+
+    private static final Set<Errors> FENCING =
+            EnumSet.of(Errors.FENCED_INSTANCE_ID, Errors.UNKNOWN_MEMBER_ID, Errors.ILLEGAL_GENERATION);
 
     /** What these need on a topic. For all other requests, the access policy notes which right was missing. */
     private static final Map<ApiKeys, AclOperation> CHECKED_BY_HANDLERS = Map.of(
@@ -113,7 +116,7 @@ record RefusalNotes(Caller caller, ApiKeys key, RecentRefusals refusals) {
                     RecentRefusals.whyNotAllowed(caller, needed, ResourceType.TOPIC, subject));
         } else if (error.exception() instanceof RetriableException
                 ? LASTING.contains(error)
-                : !ROUTINE.contains(error)) {
+                : !isRoutine(error)) {
             refusals.add(
                     caller,
                     key,
@@ -121,6 +124,10 @@ record RefusalNotes(Caller caller, ApiKeys key, RecentRefusals refusals) {
                     error.name(),
                     message == null || message.isEmpty() ? error.message() : message);
         }
+    }
+
+    private boolean isRoutine(Errors error) {
+        return ROUTINE.contains(error) || (FENCING.contains(error) && RecentRefusals.REDRIVE_CLIENT_ID.equals(clientId));
     }
 
     void noteThrottling(Quota quota) {

@@ -18,6 +18,9 @@ import quire.model.metadata.Topic;
 
 /** Why this node has lately refused or held up tenants' requests, for the tenants themselves to read. Any thread may call it. */
 public final class RecentRefusals {
+    /** Each redrive fences the one before, which says so itself. That is no fault of the tenant's consumers. */
+    public static final String REDRIVE_CLIENT_ID = "quire-redrive";
+
     private static final int MOST_TENANTS = 500;
     private static final int MOST_FOR_A_TENANT = 16;
     private static final int MOST_CHARS = 300;

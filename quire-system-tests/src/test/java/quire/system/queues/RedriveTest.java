@@ -50,6 +50,8 @@ class RedriveTest extends TenantWithQueues {
         }
 
         assertThat(valuesIn("race")).isEqualTo(jobs);
+        assertThat(call("GET", "account/refusals?tenant=acme"))
+                .doesNotContain("FENCED_INSTANCE_ID", "UNKNOWN_MEMBER_ID", "ILLEGAL_GENERATION");
     }
 
     @ParameterizedTest
@@ -189,21 +191,25 @@ class RedriveTest extends TenantWithQueues {
         try (var large = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
             large.send(letter("vast", "vast", "vast", "x".repeat(20 << 20))).get();
         }
-        String credentials =
-                Base64.getEncoder().encodeToString((login.name() + ":" + login.password()).getBytes(UTF_8));
-        var request = HttpRequest.newBuilder(URI.create("https://%s/api/queue/redrive?name=vast"
-                        .formatted(cluster.node(1).httpAddress())))
-                .POST(HttpRequest.BodyPublishers.noBody())
-                .headers("Authorization", "Basic " + credentials, "Content-Type", "application/json")
-                .build();
 
-        try (HttpClient http =
-                HttpClient.newBuilder().sslContext(security.trust).build()) {
-            assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).body())
-                    .contains("\"redriven\":1");
-        }
+        assertThat(call("POST", "queue/redrive?name=vast")).contains("\"redriven\":1");
 
         assertThat(valuesIn("vast")).map(String::length).containsExactly(20 << 20);
+    }
+
+    private String call(String method, String path) throws Exception {
+        String credentials =
+                Base64.getEncoder().encodeToString((login.name() + ":" + login.password()).getBytes(UTF_8));
+        var request = HttpRequest.newBuilder(URI.create("https://%s/api/%s".formatted(cluster.node(1).httpAddress(), path)))
+                .method(method, HttpRequest.BodyPublishers.noBody())
+                .headers("Authorization", "Basic " + credentials, "Content-Type", "application/json")
+                .build();
+        try (HttpClient http =
+                HttpClient.newBuilder().sslContext(security.trust).build()) {
+            HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+            assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+            return response.body();
+        }
     }
 
     private void createQueueWithLetters(String name) throws Exception {
