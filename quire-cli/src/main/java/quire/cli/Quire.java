@@ -8,6 +8,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import quire.bench.BenchCommand;
 import quire.cli.door.DoorCommand;
 import quire.cli.group.GroupCommand;
@@ -89,8 +91,19 @@ public final class Quire {
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
+                .setExecutionStrategy(Quire::runIfLegible)
                 .setParameterExceptionHandler(Failures::reportMisuse)
                 .setExecutionExceptionHandler(Failures::reportFailure);
+    }
+
+    /** The JVM replaces each byte that its locale can't decode. A shell would then be given a question mark, which matches other names. */
+    private static int runIfLegible(ParseResult parsed) {
+        if (parsed.originalArgs().stream().anyMatch(word -> word.contains("\uFFFD"))) {
+            throw new ParameterException(
+                    parsed.asCommandLineList().getLast(),
+                    "an argument isn't text in this locale's encoding; for UTF-8, set LC_ALL=C.UTF-8");
+        }
+        return new CommandLine.RunLast().execute(parsed);
     }
 
     /** Not by picocli's inheritance, which clashes with commands that also run on their own and so have the option. */

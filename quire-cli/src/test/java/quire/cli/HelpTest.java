@@ -47,6 +47,18 @@ class HelpTest {
     }
 
     @Test
+    void anArgumentThatTheLocaleHasGarbledIsRefused() {
+        var said = new StringWriter();
+
+        int code = Quire.commandLine()
+                .setErr(new PrintWriter(said))
+                .execute("queue", "consume", "jobs", "--exec", "cat \uFFFD\uFFFD.txt", "--ack", "accept");
+
+        assertThat(code).isEqualTo(2);
+        assertThat(said.toString()).contains("LC_ALL=C.UTF-8");
+    }
+
+    @Test
     void helpMayComeFirst() {
         assertThat(Shortcuts.expand("help", "status")).containsExactly("cluster", "status", "--help");
     }

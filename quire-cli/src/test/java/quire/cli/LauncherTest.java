@@ -42,7 +42,11 @@ class LauncherTest {
     }
 
     private List<String> launch(Map<String, String> variables) throws IOException {
-        var builder = new ProcessBuilder("bash", home + "/bin/quire", "node", "--id=1").redirectErrorStream(true);
+        return launch("node", "--id=1", variables);
+    }
+
+    private List<String> launch(String first, String second, Map<String, String> variables) throws IOException {
+        var builder = new ProcessBuilder("bash", home + "/bin/quire", first, second).redirectErrorStream(true);
         builder.environment().clear();
         builder.environment().putAll(variables);
         builder.environment()
@@ -104,6 +108,18 @@ class LauncherTest {
     void onlyASmallHeapIsAllowedMoreMemoryOffIt(String flags, boolean isAllowed) throws IOException {
         assertThat(launch(Map.of("JAVA_OPTS", flags)).contains("-XX:MaxDirectMemorySize=512m"))
                 .isEqualTo(isAllowed);
+    }
+
+    @Test
+    void aWorkersCommandsGetTheCallersOwnJavaAndClassPath() throws IOException {
+        write("bin/find-jdk", "export JAVA_HOME=" + home + "/found");
+        write("found/bin/java", "#!/bin/sh\nprintf '%s\\n' \"$JAVA_HOME\" \"${CLASSPATH-unset}\" \"$@\"\n");
+        write("lib/quire.jar", "");
+
+        assertThat(launch("queue", "consume", Map.of("CLASSPATH", "my $app/*")))
+                .startsWith(home.toString(), "my $app/*")
+                .containsSequence("-cp", home.toRealPath() + "/lib/quire.jar");
+        assertThat(launch("queue", "consume", Map.of())).startsWith(home.toString(), "unset");
     }
 
     @Test
