@@ -115,7 +115,8 @@ public final class QueueBudget {
                 if (topology.node(id) instanceof NodeInfo replica && replica.heapBytes() > 0) {
                     nodeBytes = Math.min(nodeBytes, replica.heapBytes() / HeapLimits.BYTES_PER_QUEUE_BYTE);
                     long replicas = topology.journals().stream()
-                            .filter(row -> row.kind() != JournalKind.GROUPS && row.replicas().contains(id))
+                            .filter(row -> row.kind() != JournalKind.GROUPS
+                                    && row.replicas().contains(id))
                             .count();
                     journalBytes = Math.clamp(
                             replica.heapBytes() / HeapLimits.BYTES_PER_QUEUE_BYTE / Math.max(1, replicas),

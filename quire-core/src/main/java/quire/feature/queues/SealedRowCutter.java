@@ -57,7 +57,7 @@ final class SealedRowCutter {
 
     private void ask(int journal, List<Sealed> pieces) {
         List<Long> partitionIds = pieces.stream()
-                .map(sealed -> PieceIds.partitionOf(sealed.pieceId()))
+                .map(left -> PieceIds.partitionOf(left.pieceId()))
                 .toList();
         asked.add(journal);
         var _ = led.node
@@ -74,9 +74,9 @@ final class SealedRowCutter {
 
     private CompletableFuture<Void> cut(List<Sealed> pieces) {
         List<CutSealedRow> cuts = new ArrayList<>();
-        for (Sealed sealed : pieces) {
-            if (led.piece(sealed.pieceId()) instanceof PieceView piece
-                    && piece.piece().number() == sealed.number()) {
+        for (Sealed left : pieces) {
+            if (led.piece(left.pieceId()) instanceof PieceView piece
+                    && piece.piece().number() == left.number()) {
                 for (QueueState queue : led.committed().of(piece.id())) {
                     queue.cutOffset().ifPresent(offset -> cuts.add(new CutSealedRow(piece.id(), queue.group(), offset)));
                 }
