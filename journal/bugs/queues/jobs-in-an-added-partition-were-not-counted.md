@@ -7,6 +7,7 @@
 
 **Fix.** All messages of a partition that was added to one of the group's topics count as waiting until then. Kafka's own tools still see only the started partitions, as they do on Kafka.
 
-**Left.** Delayed messages there count as waiting too. So do those of a partition that was added before the group began and that its first reset left out, though the group's setting may then skip them.
+**Left.** Delayed messages there count as waiting too, though as unexamined since a second test. So do those of a partition that was added before the group began and that its first reset left out, though the group's setting may then skip them.
+Those that retention removes before the first worker comes aren't counted as expired.
 
 **Test.** `NewTenantTest.jobsInAnAddedPartition…`.

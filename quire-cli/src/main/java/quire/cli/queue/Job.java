@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import quire.cli.support.CommandFailure;
 
 /** One run of {@code --exec}'s command. Its message reaches it only as input, so no shell ever reads a message as code. */
 final class Job {
@@ -27,13 +28,31 @@ final class Job {
                         "QUIRE_DELIVERIES",
                                 message.deliveryCount().orElse((short) 1).toString()));
         // A pipe would end early if the worker were killed, and the command would take the part for the whole message.
-        Path file = Files.createTempFile("quire-job", null);
+        Path file = createInputFile();
         try {
             process = builder.redirectInput(Files.write(file, input).toFile()).start();
         } finally {
             Files.delete(file);
         }
         Runtime.getRuntime().addShutdownHook(stopper);
+    }
+
+    /** Before any message is taken, since a delivery counts against its limit though no command ran. */
+    static void requireTemporaryFolder() {
+        try {
+            Files.delete(createInputFile());
+        } catch (IOException _) {
+            throw new CommandFailure("--exec can't write to " + temporaryFolder() + "; name a writable folder in TMPDIR");
+        }
+    }
+
+    private static Path createInputFile() throws IOException {
+        return Files.createTempFile(temporaryFolder(), "quire-job", null);
+    }
+
+    private static Path temporaryFolder() {
+        String chosen = System.getenv().getOrDefault("TMPDIR", "");
+        return Path.of(chosen.isEmpty() ? System.getProperty("java.io.tmpdir") : chosen);
     }
 
     boolean isFor(ConsumerRecord<?, ?> other) {

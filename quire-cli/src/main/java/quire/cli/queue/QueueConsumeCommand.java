@@ -83,6 +83,9 @@ final class QueueConsumeCommand implements Callable<Integer> {
             throw new CommandFailure(
                     CommandFailure.MISUSED, "--exec needs a command, whose exit code takes the place of --ack");
         }
+        if (command != null) {
+            Job.requireTemporaryFolder();
+        }
         String source = Objects.requireNonNullElse(topic, group);
         boolean mayRenew;
         try (Admin admin = clients.admin()) {

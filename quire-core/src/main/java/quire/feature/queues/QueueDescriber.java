@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.Deliveries;
+import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.delivery.Visibility;
 import quire.feature.queues.state.QueueState;
 import quire.feature.queues.state.Stretch;
@@ -29,7 +30,9 @@ record QueueDescriber(LedQueues led, String group, Route route) {
         if (!(led.committed().find(route.pieceId(), group) instanceof QueueState state)) {
             long start = piece.firstRetainedOffset();
             long messages = piece.piece().gaps().countOutside(start, piece.nextOffset());
-            return completedFuture(QueueStatus.unstarted(route.partitionId(), start, messages));
+            boolean mayBeDelayed = led.node.context.cluster().versions().allows(3)
+                    && QueueSettings.of(led.node.catalog().groups().of(group).values()).delaysDelivery();
+            return completedFuture(QueueStatus.unstarted(route.partitionId(), start, messages, mayBeDelayed));
         }
         Deliveries queue = deliveriesOf(state, piece);
         // Any update would tell compaction that the queue has a worker again.

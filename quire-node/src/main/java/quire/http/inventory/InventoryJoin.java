@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import quire.admin.QueueReport;
 import quire.feature.queues.QueueStatus;
 import quire.feature.queues.SqsTopics;
+import quire.feature.queues.delivery.QueueSettings;
 import quire.groups.coordinator.GroupSummary;
 import quire.kafka.Caller;
 import quire.model.metadata.Catalog;
@@ -164,12 +165,13 @@ final class InventoryJoin {
     /** A partition that was added to the topic gets its queue only when a worker comes. */
     private List<QueueStatus> addedPartitionsAwaiting(GroupSummary group, String name) {
         Map<Long, QueueStatus> started = queuesByGroup.getOrDefault(group.name(), Map.of());
+        boolean mayBeDelayed = QueueSettings.of(catalog.groups().of(group.name()).values()).delaysDelivery();
         return Stream.ofNullable(catalog.topic(caller.namespace().toFull(name)))
                 .flatMap(topic -> IntStream.range(topic.firstPartitionCount(), topic.partitionCount())
                         .mapToObj(topic::partitionId))
                 .filter(id -> !started.containsKey(id))
                 .flatMap(id -> Stream.ofNullable(spans.get((long) id)))
-                .map(span -> QueueStatus.unstarted(span.partitionId(), span.start(), span.messagesFrom(0)))
+                .map(span -> QueueStatus.unstarted(span.partitionId(), span.start(), span.messagesFrom(0), mayBeDelayed))
                 .toList();
     }
 
