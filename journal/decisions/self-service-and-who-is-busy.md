@@ -37,3 +37,15 @@ So a node makes five fresh ones a second, and beyond that shares one of the whol
 ## The console's certificate
 
 The HTTP port shows `public.pem` to a hello that names a host which only that has. Going by ALPN would also have caught browsers that use the node's own name, but so would it curl and Prometheus, which trust `ca.pem` today.
+
+## Rough edges that testers found
+
+| find | outcome |
+|---|---|
+| A search ignored case only from A to Z | It compares in upper case, in any alphabet. Lower case would miss a Greek word's last letter |
+| A redrive that another fenced left refusals that looked like a consumer's | Its calls have their own client id, whose fencing isn't noted. The group's name would have done too, but a reply doesn't have it |
+| `/api/queue` costs a node about 100 ms of CPU | It stays. Its Kafka client is what applies the caller's ACLs and quotas, and answering directly would need them all again. `/api/metrics` is for polling |
+| The front door doesn't carry the HTTP port | It stays. The door may pass a caller to any node, and a console's session is with one |
+| `--exec` ran its command with Quire's `CLASSPATH` and `JAVA_HOME` | The launcher gives that command the caller's own back |
+| Without a UTF-8 locale, `--exec 'rm é.txt'` ran `rm ??.txt` | Every command refuses an argument that the JVM couldn't decode. Setting a locale in the launcher would have passed it on to the jobs |
+| Without a writable temporary folder, each start of a worker used up a delivery | It tries the folder first, and heeds `TMPDIR` |
