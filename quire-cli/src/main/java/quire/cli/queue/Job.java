@@ -42,7 +42,8 @@ final class Job {
         try {
             Files.delete(createInputFile());
         } catch (IOException _) {
-            throw new CommandFailure("--exec can't write to " + temporaryFolder() + "; name a writable folder in TMPDIR");
+            throw new CommandFailure(
+                    "--exec can't write to " + temporaryFolder() + "; name a writable folder in TMPDIR");
         }
     }
 

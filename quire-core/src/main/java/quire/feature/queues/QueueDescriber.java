@@ -31,7 +31,8 @@ record QueueDescriber(LedQueues led, String group, Route route) {
             long start = piece.firstRetainedOffset();
             long messages = piece.piece().gaps().countOutside(start, piece.nextOffset());
             boolean mayBeDelayed = led.node.context.cluster().versions().allows(3)
-                    && QueueSettings.of(led.node.catalog().groups().of(group).values()).delaysDelivery();
+                    && QueueSettings.of(led.node.catalog().groups().of(group).values())
+                            .delaysDelivery();
             return completedFuture(QueueStatus.unstarted(route.partitionId(), start, messages, mayBeDelayed));
         }
         Deliveries queue = deliveriesOf(state, piece);

@@ -39,7 +39,19 @@ public record QueueStatus(
     /** For a partition in which the group has no queue yet. If it was added to the topic, all its messages await the next worker. */
     public static QueueStatus unstarted(long partitionId, long startOffset, long messages, boolean mayBeDelayed) {
         return new QueueStatus(
-                partitionId, QueueResult.NO_QUEUE, startOffset, messages, 0, 0, 0, Totals.NONE, 0, "", 0, 0, mayBeDelayed ? messages : 0);
+                partitionId,
+                QueueResult.NO_QUEUE,
+                startOffset,
+                messages,
+                0,
+                0,
+                0,
+                Totals.NONE,
+                0,
+                "",
+                0,
+                0,
+                mayBeDelayed ? messages : 0);
     }
 
     public static QueueStatus enrolled(long partitionId, int partitions) {

@@ -51,8 +51,8 @@ final class SealedRowCutter {
                         .add(new Sealed(pieceId, piece.piece().number()));
             }
         }
-        byPresentJournal.forEach(
-                (journal, pieces) -> ask(journal, pieces.subList(0, Math.min(PIECES_PER_QUESTION, pieces.size()))));
+        byPresentJournal.forEach((journal, pieces) ->
+                ask(journal, pieces.subList(0, Math.min(PIECES_PER_QUESTION, pieces.size()))));
     }
 
     private void ask(int journal, List<Sealed> pieces) {
@@ -78,7 +78,8 @@ final class SealedRowCutter {
             if (led.piece(left.pieceId()) instanceof PieceView piece
                     && piece.piece().number() == left.number()) {
                 for (QueueState queue : led.committed().of(piece.id())) {
-                    queue.cutOffset().ifPresent(offset -> cuts.add(new CutSealedRow(piece.id(), queue.group(), offset)));
+                    queue.cutOffset()
+                            .ifPresent(offset -> cuts.add(new CutSealedRow(piece.id(), queue.group(), offset)));
                 }
             }
         }

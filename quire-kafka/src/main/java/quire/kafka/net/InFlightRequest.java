@@ -284,7 +284,10 @@ public final class InFlightRequest {
         }
         if (allowance().isTenants()) {
             var notes = new RefusalNotes(
-                    session().caller(), header.apiKey(), header.clientId(), allowance().refusals());
+                    session().caller(),
+                    header.apiKey(),
+                    header.clientId(),
+                    allowance().refusals());
             notes.search(response, bytes);
             if (throttleMillis > 0) {
                 notes.noteThrottling(allowance().quotaInDebt(header.apiKey()));

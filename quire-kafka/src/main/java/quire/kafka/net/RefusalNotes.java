@@ -114,9 +114,7 @@ record RefusalNotes(Caller caller, ApiKeys key, String clientId, RecentRefusals 
                     subject,
                     error.name(),
                     RecentRefusals.whyNotAllowed(caller, needed, ResourceType.TOPIC, subject));
-        } else if (error.exception() instanceof RetriableException
-                ? LASTING.contains(error)
-                : !isRoutine(error)) {
+        } else if (error.exception() instanceof RetriableException ? LASTING.contains(error) : !isRoutine(error)) {
             refusals.add(
                     caller,
                     key,
@@ -127,7 +125,8 @@ record RefusalNotes(Caller caller, ApiKeys key, String clientId, RecentRefusals 
     }
 
     private boolean isRoutine(Errors error) {
-        return ROUTINE.contains(error) || (FENCING.contains(error) && RecentRefusals.REDRIVE_CLIENT_ID.equals(clientId));
+        return ROUTINE.contains(error)
+                || (FENCING.contains(error) && RecentRefusals.REDRIVE_CLIENT_ID.equals(clientId));
     }
 
     void noteThrottling(Quota quota) {

@@ -165,13 +165,15 @@ final class InventoryJoin {
     /** A partition that was added to the topic gets its queue only when a worker comes. */
     private List<QueueStatus> addedPartitionsAwaiting(GroupSummary group, String name) {
         Map<Long, QueueStatus> started = queuesByGroup.getOrDefault(group.name(), Map.of());
-        boolean mayBeDelayed = QueueSettings.of(catalog.groups().of(group.name()).values()).delaysDelivery();
+        boolean mayBeDelayed =
+                QueueSettings.of(catalog.groups().of(group.name()).values()).delaysDelivery();
         return Stream.ofNullable(catalog.topic(caller.namespace().toFull(name)))
                 .flatMap(topic -> IntStream.range(topic.firstPartitionCount(), topic.partitionCount())
                         .mapToObj(topic::partitionId))
                 .filter(id -> !started.containsKey(id))
                 .flatMap(id -> Stream.ofNullable(spans.get((long) id)))
-                .map(span -> QueueStatus.unstarted(span.partitionId(), span.start(), span.messagesFrom(0), mayBeDelayed))
+                .map(span ->
+                        QueueStatus.unstarted(span.partitionId(), span.start(), span.messagesFrom(0), mayBeDelayed))
                 .toList();
     }
 

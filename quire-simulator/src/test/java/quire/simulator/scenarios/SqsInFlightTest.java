@@ -98,7 +98,8 @@ class SqsInFlightTest extends QueueStory {
         cluster.healAndSettle();
         assertThat(queuesFullness() / oneRow).isEqualTo(2);
 
-        assertThat(cluster.administer(new AdminCommand.FinaliseUpgrade()).isOk()).isTrue();
+        assertThat(cluster.administer(new AdminCommand.FinaliseUpgrade()).isOk())
+                .isTrue();
 
         assertThat(queuesFullness() / oneRow).isBetween(1.0, 1.01);
     }
@@ -129,7 +130,8 @@ class SqsInFlightTest extends QueueStory {
         startOn(SimulatedCluster.withNodes(6));
         List<SimulatedNode> doomed = cluster.nodes().subList(3, 6);
         int lost = cluster.createPartitionOn("other.b", Map.of(), doomed).journal();
-        SimulatedPartition queue = cluster.createPartitionOn("acme.q", SQS, cluster.nodes().subList(0, 3));
+        SimulatedPartition queue =
+                cluster.createPartitionOn("acme.q", SQS, cluster.nodes().subList(0, 3));
         queue.produce(new Attempt.Content("jobs", 100, -1, -1)).awaitAcknowledged();
         assertThat(receiveUntil(SqsResult.OK, queue)).isEqualTo(100);
         settle(
@@ -147,7 +149,8 @@ class SqsInFlightTest extends QueueStory {
         cluster.runUntil(queue::isServed, Duration.ofSeconds(30));
 
         assertThat(receiveUntil(SqsResult.OK, queue)).isEqualTo(17);
-        SqsAnswer.Counts counts = cluster.await(deskOf(queue).count(queue.topic(), PRESENT)).counts();
+        SqsAnswer.Counts counts =
+                cluster.await(deskOf(queue).count(queue.topic(), PRESENT)).counts();
         assertThat(counts.hidden()).isEqualTo(21);
     }
 
@@ -179,8 +182,7 @@ class SqsInFlightTest extends QueueStory {
         int journals = jobs.leader().broker().cluster().topology().journals().size();
         int heapBytes = journals * journalBytes * HeapLimits.BYTES_PER_QUEUE_BYTE;
         startOn(SimulatedCluster.withNodes(3).pool(2, 0).maxProducers(heapBytes / NodeInfo.HEAP_BYTES_PER_PRODUCER));
-        return cluster.createTopic("acme.q", 1, SQS)
-                .getFirst();
+        return cluster.createTopic("acme.q", 1, SQS).getFirst();
     }
 
     private SqsDesk deskOf(SimulatedPartition queue) {

@@ -234,9 +234,13 @@ class NewTenantTest {
         awaitScrape(login, "quire_own_queue_waiting_messages{api=\"kafka\",queue=\"jobs\"} 1.0");
         assertThat(SECURITY.quire("queue", "list", "grower.").checked()).containsPattern("grower.jobs +0 +1 +0 ");
 
-        SECURITY.quire("queue", "alter", "grower.jobs", "--set", "share.delayed.delivery.enable=true").checked();
+        SECURITY.quire("queue", "alter", "grower.jobs", "--set", "share.delayed.delivery.enable=true")
+                .checked();
         awaitScrape(login, "quire_own_queue_unexamined_messages{api=\"kafka\",queue=\"jobs\"} 1.0");
-        Await.until("the list says that it may be delayed", PATIENCE, () -> SECURITY.quire("queue", "list", "grower.").checked().contains("<=1"));
+        Await.until(
+                "the list says that it may be delayed",
+                PATIENCE,
+                () -> SECURITY.quire("queue", "list", "grower.").checked().contains("<=1"));
     }
 
     /** As docs/reference/http.md says. */

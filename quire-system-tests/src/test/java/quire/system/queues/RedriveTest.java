@@ -200,7 +200,8 @@ class RedriveTest extends TenantWithQueues {
     private String call(String method, String path) throws Exception {
         String credentials =
                 Base64.getEncoder().encodeToString((login.name() + ":" + login.password()).getBytes(UTF_8));
-        var request = HttpRequest.newBuilder(URI.create("https://%s/api/%s".formatted(cluster.node(1).httpAddress(), path)))
+        var request = HttpRequest.newBuilder(
+                        URI.create("https://%s/api/%s".formatted(cluster.node(1).httpAddress(), path)))
                 .method(method, HttpRequest.BodyPublishers.noBody())
                 .headers("Authorization", "Basic " + credentials, "Content-Type", "application/json")
                 .build();
