@@ -21,6 +21,9 @@ import quire.protocol.HistoryMessage.ReadPiece;
  * <p>A consumer is known by where its last read ended. Each read that goes on from there earns it one more stretch ahead,
  * so a single look-up causes none, and a short run little. Whatever goes wrong, an ordinary read follows.
  *
+ * <p>Stretches are ranges of bytes, which can be asked for side by side. Those of evicted messages come back empty, so such a
+ * consumer's are asked for by offset, each as soon as the last has come.
+ *
  * <p>A tenant's quota sees only what its consumers are given, so what is thrown away is held to a multiple of that.
  */
 final class ReadAhead {
@@ -48,6 +51,12 @@ final class ReadAhead {
         final ArrayDeque<CommittedBatch> ready = new ArrayDeque<>();
         final ArrayDeque<Stretch> coming = new ArrayDeque<>();
         long nextByte;
+
+        /** The end of the batches that have come. */
+        long nextOffset;
+
+        boolean goesByOffset;
+        boolean wasLastStretchEmpty;
         int depth;
         int heldBytes;
         long usedAtTick;
@@ -77,7 +86,7 @@ final class ReadAhead {
     void read(Request request, CompletableFuture<List<CommittedBatch>> result) {
         Stream stream = streams.remove(new Position(request.piece, request.offset));
         if (stream == null) {
-            readDirectly(request, 0, result);
+            readDirectly(request, new Stream(request.tenant), result);
         } else {
             stream.depth = Math.min(stream.depth + 1, MAX_STRETCHES);
             askAhead(stream, request, request.offset);
@@ -85,7 +94,8 @@ final class ReadAhead {
         }
     }
 
-    private void readDirectly(Request request, long allowedBytes, CompletableFuture<List<CommittedBatch>> result) {
+    /** @param stream holds nothing */
+    private void readDirectly(Request request, Stream stream, CompletableFuture<List<CommittedBatch>> result) {
         CompletableFuture<PieceAnswer> asked =
                 ask(request, request.offset, ReadPiece.AT_OFFSET, Math.min(request.maxBytes, MAX_READ_BYTES));
         result.exceptionallyAsync(
@@ -97,11 +107,11 @@ final class ReadAhead {
         asked.whenComplete((answer, failure) -> {
             if (answer instanceof PieceBatches read) {
                 List<CommittedBatch> batches = read.batches();
-                Stream stream = new Stream(request.tenant);
+                stream.nextOffset = batches.getLast().endOffset();
                 stream.nextByte = batches.getLast().bytesBefore()
                         + batches.getLast().bytes().length();
-                stream.allowedBytes = allowedBytes + AHEAD_PER_BYTE_GIVEN * sizeOf(batches);
-                keep(stream, request.piece, batches.getLast().endOffset());
+                stream.allowedBytes += AHEAD_PER_BYTE_GIVEN * sizeOf(batches);
+                keep(stream, request.piece, stream.nextOffset);
                 result.complete(batches);
             } else {
                 result.completeExceptionally(failure);
@@ -119,9 +129,25 @@ final class ReadAhead {
         while (stream.heldBytes < stream.depth * bytes
                 && stream.heldBytes + bytes <= stream.allowedBytes
                 && budget.hasRoom(stream.tenant, bytes)) {
+            if (stream.goesByOffset) {
+                askAheadByOffset(stream, request, bytes);
+                return;
+            }
             stream.coming.add(new Stretch(bytes, ask(request, offset, stream.nextByte, bytes)));
             stream.nextByte += bytes;
             hold(stream, bytes);
+        }
+    }
+
+    private void askAheadByOffset(Stream stream, Request request, int bytes) {
+        if (stream.coming.isEmpty() && stream.nextOffset < request.piece.endOffset()) {
+            CompletableFuture<PieceAnswer> answer = ask(request, stream.nextOffset, ReadPiece.AT_OFFSET, bytes);
+            stream.coming.add(new Stretch(bytes, answer));
+            hold(stream, bytes);
+            answer.thenRun(() -> {
+                receive(stream);
+                askAhead(stream, request, stream.nextOffset);
+            });
         }
     }
 
@@ -140,7 +166,10 @@ final class ReadAhead {
         } else {
             discard(stream);
             if (!result.isDone()) {
-                readDirectly(request, stream.allowedBytes, result);
+                Stream successor = new Stream(request.tenant);
+                successor.allowedBytes = stream.allowedBytes;
+                successor.goesByOffset = stream.goesByOffset || stream.wasLastStretchEmpty;
+                readDirectly(request, successor, result);
             }
         }
     }
@@ -150,7 +179,8 @@ final class ReadAhead {
         List<CommittedBatch> batches = new ArrayList<>();
         long offset = request.offset;
         long bytes = 0;
-        while (hasReady(stream) && stream.ready.element().bytes().baseOffset() == offset) {
+        receive(stream);
+        while (!stream.ready.isEmpty() && stream.ready.element().bytes().baseOffset() == offset) {
             int size = stream.ready.element().bytes().length();
             if (bytes + size > request.maxBytes && bytes > 0) {
                 return batches;
@@ -166,17 +196,19 @@ final class ReadAhead {
         return batches;
     }
 
-    private boolean hasReady(Stream stream) {
-        while (stream.ready.isEmpty()
-                && stream.coming.peek() instanceof Stretch next
+    private void receive(Stream stream) {
+        while (stream.coming.peek() instanceof Stretch next
                 && next.answer.state() == CompletableFuture.State.SUCCESS
                 && next.answer.resultNow() instanceof PieceBatches read) {
             List<CommittedBatch> batches = read.batches();
             stream.coming.remove();
             stream.ready.addAll(batches);
             hold(stream, (int) sizeOf(batches) - next.bytes);
+            stream.wasLastStretchEmpty = batches.isEmpty();
+            if (!batches.isEmpty()) {
+                stream.nextOffset = batches.getLast().endOffset();
+            }
         }
-        return !stream.ready.isEmpty();
     }
 
     private static long sizeOf(List<CommittedBatch> batches) {
