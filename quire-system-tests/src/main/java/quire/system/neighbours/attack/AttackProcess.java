@@ -33,9 +33,11 @@ public final class AttackProcess implements AutoCloseable {
     /** Returns once the attacker has what it needs, such as a topic. */
     public AttackProcess(Attack attack, ClientLogin login, List<Integer> ports, Path log) throws IOException {
         List<String> command = new ArrayList<>(List.of(
+                // It has only the cores that the nodes leave, as if it ran on a machine of its own.
+                "nice",
+                "-n19",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx2g",
-                // Leaves a large machine's other cores to the nodes, as if it ran on a machine of its own.
                 "-XX:ActiveProcessorCount=4",
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
