@@ -32,7 +32,8 @@ class MovedPartitionInTheBucketTest {
     private final List<Long> offsets = new ArrayList<>();
 
     MovedPartitionInTheBucketTest() {
-        int target = cluster.createPartitionOn("other.events", Map.of(), cluster.nodes().subList(3, 6))
+        int target = cluster.createPartitionOn(
+                        "other.events", Map.of(), cluster.nodes().subList(3, 6))
                 .journal();
         IntStream.range(0, MESSAGES)
                 .forEach(_ -> orders.produce("x".repeat(3000)).awaitAcknowledged());
