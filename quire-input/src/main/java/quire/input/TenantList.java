@@ -27,6 +27,8 @@ public record TenantList(List<Row> rows, boolean hasHeader) {
     private static final Pattern PASSWORD_HEADING =
             Pattern.compile("(?i)([a-z]+[ _-]?)?(password|passphrase|secret)s?");
 
+    private static final String LATE_HEADER = "a header must be the first row; remove the rows above it";
+
     /** @param password empty if the row has none */
     public record Row(long line, String name, String password) {
         @Override
@@ -64,6 +66,9 @@ public record TenantList(List<Row> rows, boolean hasHeader) {
         List<Row> rows = new ArrayList<>();
         Map<String, Long> firstLines = new HashMap<>();
         for (Cells cells : table) {
+            if (cells.values.size() > columns.count) {
+                throw tooManyCells(cells, columns, table, file);
+            }
             Row row = rowOf(cells, columns, file);
             Long earlier = firstLines.putIfAbsent(row.name, row.line);
             if (earlier != null) {
@@ -121,20 +126,26 @@ public record TenantList(List<Row> rows, boolean hasHeader) {
         return columns;
     }
 
+    /** The usual cause is a title above the header, which hides the header's other columns. */
+    private static InputException tooManyCells(Cells cells, Columns columns, List<Cells> table, TextFile file) {
+        return table.stream()
+                .filter(each -> each.find(NAME_HEADING) >= 0 && each.find(PASSWORD_HEADING) >= 0)
+                .findFirst()
+                .map(header -> file.error(header.line, LATE_HEADER))
+                .orElseGet(() -> file.error(
+                        cells.line,
+                        "there are " + cells.values.size() + " cells, and " + columns.count + " at most are expected;"
+                                + " put a password that has the separator in quotes, or name the other columns in a header"));
+    }
+
     private static Row rowOf(Cells cells, Columns columns, TextFile file) {
-        if (cells.values.size() > columns.count) {
-            throw file.error(
-                    cells.line,
-                    "there are " + cells.values.size() + " cells, and " + columns.count + " at most are expected;"
-                            + " put a password that has the separator in quotes, or name the other columns in a header");
-        }
         var row = new Row(cells.line, cells.get(columns.name).strip(), cells.get(columns.password));
         if (row.name.isEmpty()) {
             throw file.error(row.line, "the tenant's name is missing");
         }
         if (NAME_HEADING.matcher(row.name).matches()
                 && PASSWORD_HEADING.matcher(row.password).matches()) {
-            throw file.error(row.line, "a header must be the first row; remove the rows above it");
+            throw file.error(row.line, LATE_HEADER);
         }
         return row;
     }

@@ -97,9 +97,13 @@ public record TextFile(String name, List<String> lines) {
         return line.indexOf(UNDECODABLE) < 0 && line.indexOf('\0') < 0;
     }
 
+    public static boolean hasInvisible(String text) {
+        return INVISIBLE.matcher(text).find();
+    }
+
     /** For a part of that line. */
     public void requireVisible(int line, String part) {
-        if (INVISIBLE.matcher(part).find()) {
+        if (hasInvisible(part)) {
             throw error(line, "there is an invisible character, such as a no-break space; type the line again");
         }
     }

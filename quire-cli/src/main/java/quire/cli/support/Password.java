@@ -2,7 +2,9 @@ package quire.cli.support;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.text.Normalizer;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 import quire.input.TextFile;
 import quire.security.Verifier;
@@ -29,7 +31,25 @@ public final class Password {
         Verifier.objectionTo(password).ifPresent(objection -> {
             throw file.error(line, objection);
         });
+        whyItLooksLikeAnother(password)
+                .ifPresent(cause -> System.err.printf(
+                        "quire: warning: %s, line %d: the password %s, and works only if clients send that too%n",
+                        file.name(), line, cause));
         return password;
+    }
+
+    /** Kafka's clients send a password's bytes as they are. One that is in use elsewhere may be meant, so it is neither changed nor refused. */
+    private static Optional<String> whyItLooksLikeAnother(String password) {
+        if (TextFile.hasInvisible(password)) {
+            return Optional.of("has an invisible character, such as a no-break space");
+        }
+        if (!password.strip().equals(password)) {
+            return Optional.of("begins or ends with a space");
+        }
+        if (!Normalizer.isNormalized(password, Normalizer.Form.NFC)) {
+            return Optional.of("has a letter in another form than keyboards give, such as with a separate accent");
+        }
+        return Optional.empty();
     }
 
     public void print(String login, String password, Output output) {
