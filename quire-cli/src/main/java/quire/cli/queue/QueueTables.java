@@ -1,5 +1,6 @@
 package quire.cli.queue;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -15,7 +16,14 @@ final class QueueTables {
 
     static Table of(List<QueueReport> reports) {
         Table table = tableWith("GROUP", "WORKERS");
-        reports.forEach(each -> table.row(cells(each.total(), each.group(), each.sqs() ? "sqs" : each.workers())));
+        for (QueueReport report : reports) {
+            Object[] cells = cells(report.total(), report.group(), report.sqs() ? "sqs" : report.workers());
+            if (report.partitions().isEmpty()) {
+                // Jobs may wait in a topic that it hasn't started on, so 0 could be false.
+                Arrays.fill(cells, cells.length - COUNTS.size(), cells.length, "");
+            }
+            table.row(cells);
+        }
         return table;
     }
 
@@ -38,6 +46,10 @@ final class QueueTables {
 
     private static String notes(QueueReport report) {
         String notes = "";
+        if (report.partitions().isEmpty()) {
+            notes += "\nNothing is counted, since it has started on no topic that this login may describe."
+                    + " If its topic was deleted and made again, start a worker or run `quire queue create` again.";
+        }
         if (report.mostToRedrive() instanceof Long most) {
             notes += "\nDead letters: %d so far, and %s to redrive."
                     .formatted(report.total().dead(), most == 0 ? "none" : "at most " + most);

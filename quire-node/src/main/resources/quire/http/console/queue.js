@@ -60,7 +60,7 @@ function describe(queue, user) {
     deadLetterTopic && box('line', redrive, faint('Dead letters go to'), linkTo('topic', deadLetterTopic)),
     list.total
       ? pagedTable(COLUMNS, { ...list, rows: list.rows.map(row => ({ ...row, ...row.counts })) })
-      : empty('No partitions', 'Its workers have not subscribed to a topic yet.'),
+      : empty('No partitions', 'Nothing is counted until a worker subscribes to a topic. That holds again after its topic has been deleted.'),
   ];
 }
 

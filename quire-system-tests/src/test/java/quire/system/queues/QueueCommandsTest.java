@@ -122,6 +122,21 @@ class QueueCommandsTest extends TenantWithQueues {
         assertThat(admin.listTopics().names().get()).noneMatch(name -> name.startsWith("wrong"));
     }
 
+    @Test
+    void aGroupWhoseTopicWasMadeAgainGivesNoCountUntilItIsCreatedAgain() throws Exception {
+        quire("create remade");
+        admin.deleteTopics(List.of("remade")).all().get();
+        admin.createTopics(List.of(new NewTopic("remade", 1, (short) 3))).all().get();
+        producer.send(new ProducerRecord<>("remade", "job")).get();
+
+        assertThat(listed("remade", "WAITING")).isEqualTo("-");
+        assertThat(quire("describe remade")).contains("`quire queue create` again");
+
+        quire("create remade");
+
+        assertThat(listed("remade", "WAITING")).isEqualTo("1");
+    }
+
     private void consume(String queue, int deliveries, String command) throws IOException {
         cluster.quire(
                         "queue",
