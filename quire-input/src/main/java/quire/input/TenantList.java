@@ -132,10 +132,12 @@ public record TenantList(List<Row> rows, boolean hasHeader) {
                 .filter(each -> each.find(NAME_HEADING) >= 0 && each.find(PASSWORD_HEADING) >= 0)
                 .findFirst()
                 .map(header -> file.error(header.line, LATE_HEADER))
-                .orElseGet(() -> file.error(
-                        cells.line,
-                        "there are " + cells.values.size() + " cells, and " + columns.count + " at most are expected;"
-                                + " put a password that has the separator in quotes, or name the other columns in a header"));
+                .orElseGet(
+                        () -> file.error(
+                                cells.line,
+                                "there are " + cells.values.size() + " cells, and " + columns.count
+                                        + " at most are expected;"
+                                        + " put a password that has the separator in quotes, or name the other columns in a header"));
     }
 
     private static Row rowOf(Cells cells, Columns columns, TextFile file) {
