@@ -11,7 +11,7 @@ a node, 300 nodes make 4,500 × 25 × 300 / 2 = 17 MB/s from one controller.
 | As it was | 17 MB/s, calculated | square | |
 | A bitmap of journals, and each rise as a short number | about 1.5 MB/s, calculated | square | A new format. All copies stay equal. |
 | Raise them more seldom in a large cluster | any | | Widens the window in which restored disks lose writes. |
-| **Each node gets those of its own replicas** | see [the results](../../docs/performance/results.md#many-partitions-tenants-and-nodes) | linear | No new format. Copies of one version differ. |
+| **Each node gets those of its own replicas** | see [the results](../experiments/figures-of-earlier-releases.md#many-partitions-tenants-and-nodes) | linear | No new format. Copies of one version differ. |
 
 Copies may differ because a floor only rises, and elections use the controllers' own state. I first took replicas for the only readers. That was wrong: a restore
 reads floors in the backup of the catalog, to prove that an idle journal's old backup is complete, and a floor that lagged would prove too much.

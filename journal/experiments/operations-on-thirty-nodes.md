@@ -3,7 +3,7 @@
 
 This entry's latest changes and runs are of [a build that wasn't released](../experiments/speed-work-after-0.2.0.md).
 
-[The results](../../docs/performance/results.md#failover-and-restarts) have the commands. This is every trial of build 30d51dbe, in ms.
+[The results](figures-of-earlier-releases.md#failover-and-restarts) have the commands. This is every trial of build 30d51dbe, in ms.
 
 | event | stall | until the node is known to be down | until new leaders serve |
 |---|---|---|---|

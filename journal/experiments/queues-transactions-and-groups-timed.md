@@ -1,7 +1,7 @@
 # Queues, transactions and groups on an idle machine
 <!-- index: Clients, groups and tenants | every timed run, a producer stuck at ten transactions a second, and a generator that measured its own queue -->
 
-Build 1c7f15e4, on a 32-core AMD EPYC virtual machine whose memory had been touched first. [The results](../../docs/performance/results.md#transactions) have the commands.
+Build 1c7f15e4, on a 32-core AMD EPYC virtual machine whose memory had been touched first. [The results](figures-of-earlier-releases.md#transactions) have the commands.
 
 ## What the features cost the main workload
 

@@ -23,7 +23,7 @@ The baseline, the two sizes and Kafka took turns on one machine, a case at a tim
 bin/compare --nodes 30 --runs 3 -- --start-rate 40000 --warmup 45 --probe 12 --patience 45
 ```
 
-![The sustained rate of each run](../../docs/performance/charts/sustained-rate.svg)
+![The sustained rate of each run](charts/sustained-rate.svg)
 
 | standard workload | msgs/s | p99, ms: quiet ack | quiet read | hot read | requests/s | broker cores | msgs/s per core |
 |---|---|---|---|---|---|---|---|
@@ -43,7 +43,7 @@ bin/compare --nodes 30 --runs 3 -- --start-rate 40000 --warmup 45 --probe 12 --p
 Every message was verified, and the generator was never the bottleneck of a passing hold. **Each first row was disturbed:** the host kept
 the machine's processors waiting for 7 to 9% of that round, against about 0.1% in the others. That lowers every median but Quire's at 150,000.
 
-![Messages a second per broker core](../../docs/performance/charts/rate-per-core.svg)
+![Messages a second per broker core](charts/rate-per-core.svg)
 
 At `5bb5b80`, with 5 s probes, the medians were 168,302 for both sizes, 216,681 for the baseline and 76,608 for Kafka: a loss against the baseline of 0.78.
 We chose the longer probes before the runs above, to outlast the 10 s of retention. The equal figures are steps of the search.
@@ -68,7 +68,7 @@ That also explains much of the spread. When a probe passes at a rate that the di
 several holds in a row, each stepping further down. Such a run ends with a p99 of half the limit, as the third does at each size. Longer
 probes made that rarer, but didn't end it. We haven't tried a faster disk.
 
-![Quiet tenants' p99 in every trial](../../docs/performance/charts/latency-by-rate.svg)
+![Quiet tenants' p99 in every trial](charts/latency-by-rate.svg)
 
 ### Traffic spread evenly
 
