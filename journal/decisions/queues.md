@@ -60,3 +60,5 @@ If the same node goes on with the partition, it turns those back into locks (`Lo
 3. The front end reads those offsets as Fetch would, gives back what doesn't fit, and reports those that hold no message (`LoanReader`).
    A large batch is cut down to the worker's own messages.
 4. The reply leaves once the acknowledgements have committed and the node is shown to lead. Only then do its locks start to run out.
+
+Queues' state in a journal: its even share of a sixteenth of the smallest replica's heap, from 512 KiB to 8 MiB. It may be up to four shares, within 8 MiB, while the node holds little. Groups' journals take no share. A tenant gets half. A queue that has moved leaves up to about 400 bytes in the old journal, until retention removes its messages there; until an upgrade from 0.3.0 is finalised, it leaves all that it took. A queue takes about 110 bytes, and 33 for each unfinished message. Those that are dying, parked or keep failing take from a bit each, if they are neighbours, to about 3 bytes if they lie far apart.
