@@ -26,6 +26,9 @@ final class PacingRate {
     /** More than {@link #CUT}, or one cut after another would pass for the same rate. */
     private static final double SAME_RATE = 0.95;
 
+    /** A steady bottleneck shows within this factor of where it did before. */
+    private static final double STEADY_RATE = 1.15;
+
     private static final int MOST_FRUITLESS_CUTS = 8;
     private static final long GIVING_UP_NANOS = 3_000_000_000L;
 
@@ -100,7 +103,7 @@ final class PacingRate {
 
     private void onQueue(long nowNanos) {
         long queueNanos = queue.queueNanos(nowNanos);
-        if (seemsNoise(queueNanos)) {
+        if (seemsNoise(queueNanos) || queue.isDraining()) {
             queue.ignoreUntil(nowNanos);
         } else {
             slowDown(queueNanos, nowNanos);
@@ -117,6 +120,9 @@ final class PacingRate {
         // A short queue can't have come from going far too fast, whatever a few probes say.
         double steepestCut = Math.max(STEEPEST_CUT, 1 - queueNanos / EMPHATIC_QUEUE_NANOS / 2);
         double carried = Math.clamp(queue.carriedPerSecond(), bytesPerSecond * steepestCut, bytesPerSecond);
+        if (carriedPerSecond > 0) {
+            queue.noteBottleneck(Math.max(carried / carriedPerSecond, carriedPerSecond / carried) <= STEADY_RATE);
+        }
         // A bottleneck shows at the same rate each time. A queue that isn't ours shows at ever lower ones.
         if (carried < SAME_RATE * carriedPerSecond) {
             fruitlessCuts++;

@@ -8,6 +8,12 @@ final class QueueDetector {
     /** A shorter queue isn't worth any throughput. */
     static final long TOLERATED_NANOS = 2_000_000;
 
+    /** On a path whose rate keeps changing, short queues come at any rate. One of this length still leaves quiet writes in time. */
+    private static final long MOST_TOLERATED_NANOS = 20_000_000;
+
+    /** Of the time that passes. */
+    private static final double DRAINING_PART = 0.1;
+
     private static final long STANDING_NANOS = 8_000_000;
     private static final int STANDING_PROBES = 4;
     private static final long RISE_NANOS = 300_000;
@@ -30,6 +36,7 @@ final class QueueDetector {
     /** How many probes are much quicker than the one before. A link in use doesn't do that, so it measures the noise. */
     private double fallingPart;
 
+    private long toleratedNanos = TOLERATED_NANOS;
     private Sample last;
     private Sample firstLate;
     private boolean isRestarted = true;
@@ -51,7 +58,8 @@ final class QueueDetector {
         long changeNanos = isRestarted ? 0 : sample.queueNanos() - last.queueNanos();
         fallingPart += ((changeNanos < -FALL_NANOS ? 1 : 0) - fallingPart) / PROBES_REMEMBERED;
         rises = changeNanos >= RISE_NANOS ? rises + 1 : 0;
-        if (isExplained || sample.queueNanos() <= TOLERATED_NANOS * Math.sqrt(doubt()) || isTooNoisy()) {
+        double promptNanos = Math.max(toleratedNanos, TOLERATED_NANOS * Math.sqrt(doubt()));
+        if (isExplained || sample.queueNanos() <= promptNanos || isTooNoisy()) {
             lateProbes = 0;
         } else if (lateProbes++ == 0) {
             firstLate = sample;
@@ -82,14 +90,27 @@ final class QueueDetector {
         return rises >= RISES + Math.sqrt(doubt()) - 1;
     }
 
+    /** Whether the queue that it has found is going by itself, as one does that a stall has left. */
+    boolean isDraining() {
+        return slope() < -DRAINING_PART;
+    }
+
+    private double slope() {
+        return (double) (last.queueNanos() - firstLate.queueNanos()) / (last.sentNanos() - firstLate.sentNanos());
+    }
+
+    /** Queues that show at ever different rates must be longer to count, until they come at one rate again. */
+    void noteBottleneck(boolean isAsBefore) {
+        toleratedNanos =
+                Math.clamp(isAsBefore ? toleratedNanos / 2 : toleratedNanos * 2, TOLERATED_NANOS, MOST_TOLERATED_NANOS);
+    }
+
     /** What the queue that it has found has come to by now. */
     long queueNanos(long nowNanos) {
         if (!isRising()) {
             return leastLateQueueNanos;
         }
-        double slope =
-                (double) (last.queueNanos() - firstLate.queueNanos()) / (last.sentNanos() - firstLate.sentNanos());
-        return last.queueNanos() + (long) (Math.max(0, slope) * (nowNanos - last.sentNanos()));
+        return last.queueNanos() + (long) (Math.max(0, slope()) * (nowNanos - last.sentNanos()));
     }
 
     /** How fast bytes came out of the queue that it has found. The link was busy throughout, so that is all it carries. */

@@ -3,6 +3,7 @@ package quire.peer.shaping;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -51,6 +52,9 @@ class SendBudgetTest {
 
     /** When the receiver reads a probe that has reached its machine. */
     private LongUnaryOperator reading = arrived -> arrived + random.nextLong(MILLI);
+
+    /** What happens to the paths in each millisecond. */
+    private Runnable weather = () -> {};
 
     /** What a flow wants to send. By default there is always more, as far as a window lets it in. */
     private IntToLongFunction demand = flow -> paths.get(flow).queueNanos(nowNanos) > 250 * MILLI
@@ -176,6 +180,38 @@ class SendBudgetTest {
         assertThat(run(20).part()).isGreaterThan(0.85);
     }
 
+    /** As when a host takes a tenth of a virtual machine's time. */
+    @Test
+    void stallsOfTheLinkDoNotWearTheRateDown() {
+        shareOneLink(2000);
+        Bottleneck link = paths.getFirst();
+        weather = () -> {
+            if (random.nextInt(100) == 0) {
+                link.freeNanos = Math.max(link.freeNanos, nowNanos) + 10 * MILLI * random.nextExponential();
+            }
+        };
+        run(3);
+
+        assertThat(run(30).part()).isGreaterThan(0.6);
+    }
+
+    @Test
+    void aLinkWhoseRateKeepsChangingMayHaveLongerQueuesUntilItIsSteady() {
+        shareOneLink(2000);
+        Bottleneck link = paths.getFirst();
+        double full = link.bytesPerNano;
+        weather = () -> link.bytesPerNano = random.nextInt(10) == 0 ? full * random.nextDouble(0.3, 1) : link.bytesPerNano;
+        run(3);
+        Result unsteady = run(30);
+        assertThat(Arrays.stream(unsteady.megabytesPerSecond()).sum()).isGreaterThan(105);
+        assertThat(unsteady.queueP99Millis()).isLessThan(60);
+
+        weather = () -> link.bytesPerNano = full;
+        run(10);
+
+        assertThat(run(5).queueP99Millis()).isLessThan(4);
+    }
+
     private void shareOneLink(int megabits) {
         var link = new Bottleneck(megabits);
         paths = List.of(link, link, link);
@@ -187,6 +223,7 @@ class SendBudgetTest {
         double carried = 0;
         for (int step = 0; step < seconds * 1000; step++) {
             nowNanos += MILLI;
+            weather.run();
             while (!reports.isEmpty() && reports.element().dueNanos() <= nowNanos) {
                 Report report = reports.remove();
                 budget.onReport(report.node(), report.sentNanos(), report.arrivedNanos());
