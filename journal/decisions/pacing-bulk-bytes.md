@@ -96,3 +96,46 @@ Hot journals' connections ask Linux for CUBIC, its default, because BBR holds a 
 
 Pacing gives way where it can't help. If the probes are too noisy, as on a machine that is short of CPU, or if slowing down doesn't shorten the queue, TCP
 alone sets the rate. A connection also always sends fast enough to clear its backlog in about a second.
+
+## Paths that stall, or keep changing their rate
+
+**Problem.** Six virtual machines fell up to 38 s behind at 300,000 messages a second, with two cores of each idle. Their traffic went through a tunnel's thread, and their hosts took 0.1 to 1.4 cores.
+Counters patched into the nodes showed up to 18 MB waiting in one node's pacer, whose shared rate had been cut to 65 MB/s. Its peers were sending 160.
+
+Hosts change too fast for whole runs to be compared. So a patched build switched designs by the clock, within one run. A phase inherits the last one's backlog, so read the rates as who falls behind and who catches up.
+
+| offered 320,000; four turns of 15 s each | carried | quiet p99 of the median second, ms, on the median generator |
+|---|--:|--:|
+| As it was | 293,000 | 228 |
+| No pacing | 327,000 | 154 |
+| The hot journals' window never closes | 287,000 | 119 |
+| Both | 347,000 | 171 |
+
+So the pacer bound, and not the window. Its cuts were mostly for queues of 2 to 4 ms, where a commit took 20, and at rates from 58 to 266 MB/s within seconds.
+
+**Options.** The model is `SendBudgetTest`'s, with a link of 250 MB/s. It stalls for a tenth of the time, in spells of 10 ms on average; or its rate changes every 50 ms, between 30 and 100%.
+
+| | stalls, MB/s | changes, MB/s | otherwise |
+|---|--:|--:|---|
+| As it was | 97 | 95 | |
+| No pacing | 222 | 160 | Queues of 250 ms and more on any full link |
+| Believe a lower rate only when it is seen twice | 114 to 122 | 96 to 127 | Never follows a link that narrows |
+| Ignore a queue that is draining by itself | 167 | 94 | |
+| The same, with a pause but no cut | 174 | 94 | On the machines, no gain could be seen |
+| And regrow fast up to a recent rate | 190 | 96 | Fails a narrow link if the memory is 2 s |
+| Tolerate a third of the longest recent stall | 145 | 95 | Takes its own queue for a stall. On the machines, no gain could be seen |
+| Tolerate 20 ms always | | | On the machines, 9 to 24 KB waited, against up to 2,400. It would cost 18 ms on every full link |
+| Double the tolerance, up to 20 ms, when a queue shows at another rate than the last; halve it otherwise | 103 | 102 | |
+| **That, and ignore a draining queue** | **173** | **102** | A steady link keeps its 2.5 ms |
+
+**The choice on the machines,** at 330,000 offered, in four turns of 30 s each:
+
+| | before | now |
+|---|--:|--:|
+| Carried | 322,000 | 337,000 |
+| Waiting in all six pacers, MB | 25 | 3.4 |
+| Cuts | 450 | 58 |
+| Quiet p99 of the median second, ms, on the median generator | 116 | 131 |
+
+**The price.** In the model, beside unpaced bursts that fill 30% of a narrow link, the queue's p99 rises from 5 to 8 ms to about 25. Hot journals then get 0.55 to 0.58 of the link, up from 0.44 to 0.52.
+A link whose rate keeps changing is still used to only two thirds, since the rate regrows slowly after each cut.

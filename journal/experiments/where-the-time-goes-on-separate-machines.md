@@ -131,8 +131,7 @@ So at its best Quire's p99 is 0.8 of the relay's, and its median 1.6 times, wher
 
 - **The window.** Quiet writes were late whatever hot tenants did, so it stayed nearly closed. When the quiet writes ended, the backlog drained at twice the offered rate. That is fixed.
 - **Shares.** In the fourth row, two nodes were called later than their peers every 6 s, until they had 7 and 8% of a share. They then had the *fastest* commits, 13 and 14 ms against 19 to 26, and the most idle cores.
-  The other four sent 195 to 243 MB/s each through their tunnels, and fell behind. **That isn't fixed.** By reading, a follower is judged against the other follower of the same entries, so a longer path or a host's pauses count
-  as weakness, and nothing notices that shedding hasn't helped. The first and last rows had such verdicts too, for shorter times.
+  The other four sent 195 to 243 MB/s each through their tunnels, and fell behind. The cause was [a broken link between the two](../bugs/replication/a-broken-link-passed-for-weakness.md), and is fixed. The first and last rows had such verdicts too, for shorter times.
 
 **Faults,** in the fourth row's next 155 s. One node was killed for 5 s, and three were stopped and started in turn; two more were still waiting until that was safe. Nothing was lost.
 Hot writes waited up to 19 s, but their backlog was 15 s before the kill. One generator's quiet p99 was 8.9 s in a second soon after it.
