@@ -200,7 +200,8 @@ class SendBudgetTest {
         shareOneLink(2000);
         Bottleneck link = paths.getFirst();
         double full = link.bytesPerNano;
-        weather = () -> link.bytesPerNano = random.nextInt(10) == 0 ? full * random.nextDouble(0.3, 1) : link.bytesPerNano;
+        weather = () ->
+                link.bytesPerNano = random.nextInt(10) == 0 ? full * random.nextDouble(0.3, 1) : link.bytesPerNano;
         run(3);
         Result unsteady = run(30);
         assertThat(Arrays.stream(unsteady.megabytesPerSecond()).sum()).isGreaterThan(105);
