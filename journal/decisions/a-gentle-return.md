@@ -67,7 +67,7 @@ Pacing whenever the link is full, without `RejoinPace`'s turns, brought the foll
 
 ## Not measured
 
-None of these changes has been timed on an idle machine. That leaves open whether a rolling restart now has under a fifth of its seconds bad, the return after three minutes, and `--thirty`, which has only been run with three nodes.
+[Later runs](../experiments/faults-at-peak-on-own-cores.md) timed a rolling restart, and a return after 90 s. That leaves open the return after three minutes, and `--thirty`, which has only been run with three nodes.
 The return after three minutes needs about 85 GB of memory, and 35 GB in `DIR`:
 
 ```
