@@ -45,7 +45,7 @@ The HTTP port shows `public.pem` to a hello that names a host which only that ha
 | A search ignored case only from A to Z | It compares in upper case, in any alphabet. Lower case would miss a Greek word's last letter |
 | A redrive that another fenced left refusals that looked like a consumer's | Its calls have their own client id, whose fencing isn't noted. The group's name would have done too, but a reply doesn't have it |
 | `/api/queue` costs a node about 100 ms of CPU | It stays. Its Kafka client is what applies the caller's ACLs and quotas, and answering directly would need them all again. `/api/metrics` is for polling |
-| The front door doesn't carry the HTTP port | It stays. The door may pass a caller to any node, and a console's session is with one |
+| The front door doesn't carry the HTTP port | It stays. The door frees Kafka's clients from a silent node, which a person at a browser does by reloading. The console's page says how to use an ordinary proxy |
 | `--exec` ran its command with Quire's `CLASSPATH` and `JAVA_HOME` | The launcher gives that command the caller's own back |
 | Without a UTF-8 locale, `--exec 'rm é.txt'` ran `rm ??.txt` | Every command refuses an argument that the JVM couldn't decode. Setting a locale in the launcher would have passed it on to the jobs |
 | Without a writable temporary folder, each start of a worker used up a delivery | It tries the folder first, and heeds `TMPDIR` |

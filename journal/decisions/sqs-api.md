@@ -45,3 +45,6 @@ Each is one run on shared cores.
 | `bin/faults --sqs --together --bucket`, four nodes, seed 1: nine faults, 2,059 confirmed sends beside 84,320 writes | Every promise held |
 | The same with `--racks` and nine other faults, seed 2, while the nodes waited twelve times as long for a CPU as they ran | Nothing was lost or wrong, but **`WRITES_RESUME` broke:** writes stalled for up to 24 s, and for 12 s before the first fault |
 | That seed once more, with waits of eight times as long | Every promise held, and the longest stall was 6.6 s |
+| Seed 3 without `--racks`, while the four nodes got two cores in all, and waited eleven times as long as they ran | Nothing was lost or wrong, but **`WRITES_RESUME` broke:** hot writes fell 61 s behind before the first fault |
+| That seed as a control, once other work had ended, with waits of twice as long over the whole run | Every promise held, through 819 moves. The longest stall was 3.3 s, and writes resumed 24 s after a power cut of all nodes |
+| Three real nodes with 30 journals for groups | 120,000 in flight with heaps of 2 GB, and again after the queue had moved away with them and back; 86,283 with 1 GB |
