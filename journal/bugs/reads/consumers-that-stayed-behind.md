@@ -29,3 +29,34 @@ So each MiB cost a whole fetch, and two round trips between the nodes. With the 
 | After | 285, 248, 307, 331, 350 | 228, 218, 299, 307, 298 | 0.97 |
 
 `MovedPartitionInTheBucketTest` fails without it. One MiB for each round trip between nodes remains the limit for such a piece.
+
+In one more run at 138,000, such reads gave 2.6 to 3.5 MB each, and the backlog was gone 22 s after the pause. **That run's hot read p99 was 45 s all the same**, and it carried 380,000 of 414,000 a second, against 407,000 before.
+
+## Late writes look the same
+
+A read is timed from when its write was due. In both runs at 138,000 each node's one client loop was full, and the slowest *write* was 23 and 48 s late. So part of the first sighting was probably plain overload.
+That is also how a full link showed: with 1 Gbit/s a node, one run's hot reads fell 15 s behind, with no backlog. The runs on separate machines, and the rate of 165,000 on four cores, weren't repeated.
+
+## Wrong guesses
+
+- **The background budget.** It was often on its floor, but hot consumers read on credit. A fetch waited 1 to 19 ms for the disk on average. With the floor forced, on starved cores, it was 9 to 17 ms.
+- **`LightReaders`, and the memory for reads.** No large fetch waited for memory, and few reads were cut short for a crowd.
+- **The loop's queue of bulk work** does hold a backlog's reply for 10 to 90 ms on a full loop, behind expiring polls. With 8 MB to a fetch that still let consumers gain. It wasn't changed.
+
+## The proof of leadership, which stays as it is
+
+Each fetch waits for [a proof](a-deposed-leader-serves-deleted-messages.md). A hot journal's followers see the question behind its entries, and the controller is asked only after 100 ms.
+On a full link or starved cores that was most of a fetch's time, 66 to 146 ms. It then holds a consumer with the default 1 MiB to under 10 MB a second for each partition.
+
+[A patch](consumers-that-stayed-behind-hurried-proof.patch) asks the controller after 5 ms, for a consumer that is behind. The two builds ran side by side: 30,000 a second on each of three nodes, 1 MiB to a fetch, and a pause of 5 s, which left 435,000.
+
+| each node's link, Gbit/s | backlog 3 s after the pause, thousands: without; with | until hot reads were under 0.2 s late, s: without; with | quiet ack p99, ms: without; with |
+|--:|---|---|---|
+| 1.2 | 84; 27 | 14; 12 | 29; 35 |
+| 1.2 | 52; 18 | 5; 9 | 44; 39 |
+| 1.2 | 87; 34 | 9; 5 | 36; 34 |
+| 1.0 | 133; 79 | Never, for late writes; 24 | 33; 39 |
+
+With everything on, at 115,000 on three cores, both took 15 s. Two-core nodes that lost a third of each core were overloaded with both.
+**Not taken.** The bulk of a backlog goes about a sixth faster, but the last consumer is no sooner for certain, and the cost to a large cluster's controller wasn't measured. A question that overtakes the entries would need no controller, but a new kind of message.
+The kernel had no `netem`, so long paths weren't tried.
