@@ -51,3 +51,5 @@ The next suspect is the proof of leadership. A hot journal's goes on the paced c
 **What each change gains isn't known.** We ran four to six cold clusters at once with [switches](../experiments/each-pacing-loop-on-and-off.patch), and the host fell short of CPU.
 On 8 cores the write's p99 was 444 ms with all changes, 379 without spacing, 248 without slices, 112 without kept buffers, 335 without all three, and 349 with replies spaced too. On 4 cores it was 2,759 ms with all and 4,333 without the three.
 The first two seconds decided the 8-core figures, and they show no gain. Spacing replies is in that patch as `readburst`; one good run wasn't enough to take it.
+
+With the later data path, [the case passes](../experiments/neighbours-on-eighteen-cores.md) on cores of its own: writes took 50 and 34 ms, and old reads 33 and 25.

@@ -31,6 +31,7 @@ So each MiB cost a whole fetch, and two round trips between the nodes. With the 
 `MovedPartitionInTheBucketTest` fails without it. One MiB for each round trip between nodes remains the limit for such a piece.
 
 In one more run at 138,000, such reads gave 2.6 to 3.5 MB each, and the backlog was gone 22 s after the pause. **That run's hot read p99 was 45 s all the same**, and it carried 380,000 of 414,000 a second, against 407,000 before.
+Its writes were already 2.8 million behind before the pause, against 1.6 million, so the two runs compare poorly.
 
 ## Late writes look the same
 

@@ -1,0 +1,14 @@
+# Two compacted partitions took turns at being late for a backup
+<!-- index: Storage | a journal's backups failed for as long as both were written and cleaned; not fixed -->
+
+**Seen.** One of the simulator's schedules, among seeds 20500001 to 20500400 and those with a bucket of 20600001 to 20601000. Sixty seconds after its faults had ended, a journal still hadn't deleted its retired objects.
+It was seed 20600813, on `e0449e0d` with [two changes to reads](../reads/consumers-that-stayed-behind.md). Without them the seed takes another course, and passes.
+
+**Cause, as far as it was traced.** The journal had made no backup in that time. Two of its partitions had been made compacted, with lags of milliseconds, and were written throughout.
+Each try ended with "piece N is still being copied", for one and then the other. `PartialManifest` says that when a late partition can't stay as the previous backup has it. So a backup needs both copies at once, and a cleaning undid one each time:
+
+- `LateCopies` stops holding a partition's cleaning once its copy is finished, though no backup was written.
+- A late partition that got no turn, since the smaller goes first, counts as not gaining, and is cleaned.
+- A held partition's generation also changed at times, which wasn't traced.
+
+**Not fixed.** Holding cleanings for longer would trade backups against full disks. Nothing is lost, and the node warns of the overdue backup.
