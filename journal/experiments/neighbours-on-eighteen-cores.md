@@ -43,10 +43,10 @@ It ran in two parts, and never in one piece. Each cell is one run: the quiet ten
 | `hello-crowd` | 6; 5; 26 | 39; 22; 64 |
 | `generated` | 13; 15; 29 | 47; 52; 134 |
 
-- **On cores of its own, every case has passed.** No operation failed in any of these runs, no node died, and the controller never changed. No change to the nodes was needed.
+- **On cores of its own, every case has passed.** No operation failed in any run on eighteen cores, no node died, and the controller never changed. No change to the nodes was needed.
 - **`largest-messages` hasn't regressed.** On the shared cores it missed twice more, with 162; 155 and 123; 112, where `none` gave 36; 29 and 19; 21. Those nodes had only just started, and the first second decided it.
 - **The least room** is beside `sqs-small-requests`, `mass-topic-creation` and, in one run, `sqs-without-a-key`. Those weren't traced.
-- One run on eight cores that were many times oversubscribed measured nothing: requests took 12 s, and the second attacker couldn't start.
+- One run on eight cores that were many times oversubscribed measured nothing: requests took 12 s or timed out, and the second attacker couldn't start.
 
 ## Two faults of the harness
 
