@@ -230,6 +230,7 @@ class RestorePlanTest {
         List<String> missing = remains.restore(
                         remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll)
                 .missing();
+        assertThat(missing).first().asString().startsWith(version == 1 ? "any topic:" : "shop.orders:");
         assertThat(missing).element(version == 1 ? 1 : 0).asString().startsWith("shop.orders:");
         // The first version's backups don't show that the other topic was at its limit.
         assertThat(missing.stream().skip(version == 1 ? 2 : 1))

@@ -36,7 +36,7 @@ class PinnedTopicsTest {
             assertThat(StockClient.KAFKAJS.readToEnd(cluster.bootstrap(), TOPIC, 1, List.of(0L)))
                     .hasSize(1);
 
-            // The warning goes once the writes have stopped, so a later status may lack it.
+            // The warning goes once the writes have stopped, so only a status from among them shows anything.
             List<String> seen = new ArrayList<>();
             writeUntil(
                     producer,
@@ -47,8 +47,8 @@ class PinnedTopicsTest {
 
             cluster.quire("topic", "alter", TOPIC, "--set", "leader.moves.enable=true")
                     .checked();
-            writeUntil(producer, "it has been spread", () -> leaders().size() > 1);
-            assertThat(status()).doesNotContain("pinned");
+            writeUntil(producer, "it has been spread", () -> leaders().size() > 1 && seen.add(status()));
+            assertThat(seen.getLast()).doesNotContain("pinned");
         }
     }
 
