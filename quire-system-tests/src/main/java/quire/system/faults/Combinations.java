@@ -1,5 +1,6 @@
 package quire.system.faults;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -57,6 +58,18 @@ final class Combinations {
             strike.sleepBetween(5000, 7000);
         }
         strike.cluster.startStopped();
+    }
+
+    /** Other faults wait until the writers have caught up. These come while they still hold what an outage left queued. */
+    static void faultsInABacklog(Strike strike) {
+        ProcessFaults.killAll(strike);
+        if (!strike.awaitWrites(Duration.ofSeconds(60))) {
+            strike.mishap("writes had not resumed 60 s after the outage");
+        }
+        ProcessFaults.shortPause(strike);
+        strike.partner.kill();
+        strike.outlast();
+        strike.partner.start();
     }
 
     /** Returns what ends the affliction. */

@@ -84,7 +84,8 @@ enum FaultKind {
     EMPTY_DISK_WHILE_BUCKET_IS_DOWN(
             Limit.SINGLE, BucketFaults.during(TestBucket.Fault.DOWN, DiskFaults::emptyDisk), BUCKET),
 
-    MACHINE_LOST(Limit.SINGLE, MachineLoss::strike, MACHINES);
+    MACHINE_LOST(Limit.SINGLE, MachineLoss::strike, MACHINES),
+    FAULTS_IN_A_BACKLOG(Limit.QUORUM_LOST, Combinations::faultsInABacklog);
 
     /** Which limit applies: 10 s from the fault's start, or 60 s from its end. */
     enum Limit {

@@ -75,8 +75,14 @@ class FaultTest {
     private static final List<FaultKind> AT_THE_CONTROLLER = List.of(REFUSAL_HEARD_LATE, PEER_PORT_CUT);
 
     /** These run only in {@code bin/faults}. The split stalls writes for 8 s of the 10 allowed, and all take time. BucketTest has the bucket's three. */
-    private static final List<FaultKind> BY_HAND =
-            List.of(MINORITY_SPLIT, READ_ERRORS, READ_ERRORS_EVERYWHERE, BUCKET_DOWN, BUCKET_HANGS, BUCKET_GARBLES);
+    private static final List<FaultKind> BY_HAND = List.of(
+            MINORITY_SPLIT,
+            READ_ERRORS,
+            READ_ERRORS_EVERYWHERE,
+            FAULTS_IN_A_BACKLOG,
+            BUCKET_DOWN,
+            BUCKET_HANGS,
+            BUCKET_GARBLES);
 
     @Test
     void everyKindOfFaultIsInSomeCase() {
