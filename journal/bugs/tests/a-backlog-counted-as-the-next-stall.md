@@ -22,6 +22,24 @@ So nearly all of that stall was there before the fault. CI's history wasn't kept
 
 What the test no longer does by chance is to strike a cluster that is working off a backlog.
 
+## Could the wait go again?
+
+No. A reviewer took it out of c453586f, and ran six campaigns with seed 1, on four cores that other work also used.
+
+| Case | Writers behind at a later fault, at most | Longest stall in a single fault | Verdict |
+|---|--:|--:|---|
+| `COPIED_DISKS` | 11 s | 12.7 s | **Broke `WRITES_RESUME`**, and nothing else |
+| `COPIED_DISKS`, twice more | 5 s, 4 s | 7.4 s, 6.5 s | Passed |
+| `OLD_DISKS` | 10 s | 3.6 s | Passed |
+| `POWER_CUTS` | 2 s | 3.4 s | Passed |
+| `KILLS` | 7 s | 7.2 s | Passed |
+
+In the one that failed, the hot producer was 10.8 s behind before the pause. Counted from the later of the send and the fault, as an earlier review proposed, its stall was 5.3 s.
+That rule was not adopted. It would let a backlog outlast its 60 s whenever another fault began, and a message sent during the fault still queues behind the backlog. The 10 s are promised only to a cluster that has recovered.
+
+What was lost is back as a kind of its own, `FAULTS_IN_A_BACKLOG`: a pause and a kill just as writes resume after an outage, under the limit of 60 s.
+Three of them, with the hot producer 6 to 9 s behind, kept every promise. It runs in `bin/faults`, and not in CI.
+
 ## A backlog that outlasted its own 60 s
 
 A full run of 757674b8, on a machine with nothing else to do, failed `OLD_DISKS`. After `OLD_DISK_MEETS_LAGGARD` all partitions took writes again within 26 s, and the other three producers were then within 4 s.

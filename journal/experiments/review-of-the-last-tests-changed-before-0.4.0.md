@@ -1,0 +1,36 @@
+# A review of the last tests changed before 0.4.0
+<!-- index: Reviews and checks | the commits that three earlier reviews left out, and those after them; the known bugs' scripts and a recorded upgrade, run again -->
+
+A model that wrote none of the changes read what lay between and after the [first](review-of-tests-changed-since-0.3.0.md), [second](review-of-tests-changed-with-the-new-data-path.md) and [third](review-of-tests-changed-with-overload-and-returns.md) reviews:
+`b9b73cf7` to `95fbbe20`, `c8e3a86f` to `757674b8`, and `814cf475` to `b1e80bcc`. It also read again every removed line of the simulator's and the fault tests' checkers since `bac07bb9`, which only renamed.
+The 151 commits before 0.3.0 have [their own review](review-of-the-last-tests-changed-before-0.3.0.md). Verdicts are by reading, unless a run is named.
+
+## Tightened
+
+| Check | What it missed | Now |
+|---|---|---|
+| `PinnedTopicsTest` | `c453586f` is right: the warning goes when writes stop, so the status that warned is the one to check. But the last assertion, that nothing is pinned after the opt-in, also came after the writes, and so showed little | It checks a status from among the writes. Four runs passed on two shared cores |
+| `RestorePlanTest.deletedRecordsAreNotTaken…` | With backups of 0.2.0, it skipped the first warning unread | It demands the one about any topic |
+| `bin/rolling-upgrade` | It did go back under load, but with nothing except writes and reads | Groups commit and producers come and go meanwhile |
+
+## Looser, and left so
+
+| Check | Change | Why it stays |
+|---|---|---|
+| `faults.Campaign.awaitRecovery` | The next fault waits until writers are within 3 s | [One campaign of six failed without the wait](../bugs/tests/a-backlog-counted-as-the-next-stall.md#could-the-wait-go-again). A new kind of fault strikes during a backlog, but not in CI |
+| `TenantSharesTest.readsOfACrowdOfQueues…` | A worker in line may get an empty reply | The line gives up after a second of real time, so any demand that it is served would be a race. The first worker is never in line. Six runs passed |
+| `ListedDifference.START_BESIDE_A_REFUSAL`, `TopicRulesTest` | Every refusal may have a start offset of -1, where Kafka gives one | The product changed, since a deposed leader gave a stale one. Only -1 is excused, and only beside an error |
+| `CompactedQueueTest.addedPartitionAsksNoMore…` | Two questions, not one | The second checks a reservation. The number is still exact, over nine minutes |
+| `LostRoutesTest`, for a journal that is gone | An empty piece of it may remain, and the operator names the journal as lost | The design. It now also brings the nodes back, and demands that their message is set aside |
+| `KafkajsRetryTest.give` | It trusts `quire topic move`, and no longer asks who leads | That command returns only once the new journal serves the partition. The cases are stricter: no failed `send` passes |
+
+## As strict, or new
+
+| Check | Verdict |
+|---|---|
+| `ForgottenJournalsTest`, `CompactionWorkload`, the rest of `CompactedQueueTest`, `LostRoutesTest` and `RestorePlanTest` | As the first review says. What was deleted needed a running cluster at version 1, or moved to `ForkedPartitionsTest` |
+| `InFlightWindowTest.aNodeThatStartsInThatFlood…` | A model with no clock or dice. It restores the cold case, with a bound of 80 ms where the old one had 20 |
+| `JobTest` | No race: the file is whole before the command starts |
+| `NewTenantTest.jobsInAnAddedPartition…` | No race found, and three runs passed on two shared cores. It needs no browser, but is skipped with its class where there is none |
+| `SqsInFlightTest`, `Inspector` | Stricter: a case is no longer expected to fail, and a settled cluster may keep no whole row with a sealed piece |
+| `ModelCluster`, `LoneLeader`, `QueueStory`, `LauncherTest`, `RedriveTest`, `CommandReference` | New options and helpers, with the old assertions |
