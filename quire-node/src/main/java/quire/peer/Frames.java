@@ -12,7 +12,9 @@ import quire.model.codec.ByteWriter;
 import quire.model.codec.Lender;
 import quire.model.codec.MalformedException;
 import quire.model.entry.BatchGoneException;
+import quire.model.entry.CommittedBatch;
 import quire.model.entry.Entry;
+import quire.protocol.CopyMessage;
 import quire.protocol.ReplicationMessage;
 
 /**
@@ -45,6 +47,11 @@ final class Frames {
         if (message instanceof ReplicationMessage.Append append) {
             for (Entry entry : append.entries()) {
                 bytes += USUAL_BYTES + entry.payload().sizeBytes();
+            }
+        } else if (message instanceof CopyMessage.SomeBatches reply) {
+            bytes += USUAL_BYTES * reply.remaining().size();
+            for (CommittedBatch batch : reply.batches()) {
+                bytes += USUAL_BYTES + batch.bytes().length();
             }
         }
         return bytes;

@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.Collections;
 import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quire.buffers.BufferLoans;
+import quire.model.OffsetRange;
 import quire.model.codec.ByteReader;
 import quire.model.codec.Lender;
 import quire.model.codec.MalformedException;
 import quire.model.entry.BatchBytes;
+import quire.model.entry.CommittedBatch;
+import quire.protocol.CopyMessage;
+import quire.protocol.MessageCodec;
 
 class FramesTest {
     private static final int MAX_BYTES = 1 << 20;
@@ -45,6 +50,21 @@ class FramesTest {
         frames.write(batch::write, wire);
 
         assertThatThrownBy(() -> frames.read(wire, MAX_BYTES, Lender.NONE)).isInstanceOf(MalformedException.class);
+    }
+
+    @Test
+    void aReplyToAReplicaThatCatchesUpFitsTheRoomThatIsExpectedForIt() {
+        var reply = new CopyMessage.SomeBatches(
+                1,
+                0,
+                7,
+                1,
+                Collections.nCopies(100, new CommittedBatch(1, 0, 0, batch)),
+                Collections.nCopies(1000, new OffsetRange(2, 0, 5)));
+
+        frames.write(out -> MessageCodec.write(reply, out), wire);
+
+        assertThat(wire.readableBytes()).isBetween(100 * sent.length, Frames.expectedBytes(reply));
     }
 
     @Test
