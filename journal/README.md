@@ -104,6 +104,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Replication and health
 
 - [a-gentle-return](decisions/a-gentle-return.md): what a bad second consists of, a floor that outruns all of a node's journals, and which loops stay
+- [a-stop-in-turns](decisions/a-stop-in-turns.md): a stopping node's tenants all logged in at once; its busy quiet journals now go over 2 s
 - [one-budget-for-background-work](decisions/one-budget-for-background-work.md): catching up, backlogs and uploads give way to one fixed aim, and each has a floor
 
 ### Restarts
@@ -230,11 +231,15 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [cost-with-a-shorter-tail](experiments/cost-with-a-shorter-tail.md): three pairs of runs against 27be2b82, one search each on thirty nodes, and neighbours
 - [each-pacing-loop-on-and-off](experiments/each-pacing-loop-on-and-off.md): rounds and guest loops earn their place; the backlog's pace showed no gain; no request stands out against 27be2b82
 - [failover-with-the-pool](experiments/failover-with-the-pool.md): a benchmark that waited for empty journals, and stalls before and after partitions could move
+- [faults-at-peak-on-own-cores](experiments/faults-at-peak-on-own-cores.md): restarts, sick nodes, a lost zone, a surge and a long return at 65% of the sustained rate, and what binds each
 - [figures-for-moving-partitions](experiments/figures-for-moving-partitions.md): balance, delay at the target and a full link, with the runs that missed
+- [figures-for-the-bucket](experiments/figures-for-the-bucket.md): uploads, rebuilds, reads and a soak on real nodes, and the counts of a simulated week
+- [figures-of-earlier-releases](experiments/figures-of-earlier-releases.md): what the results page said of 0.3.0 and older builds: rivals, failover, a million partitions, transactions, queues and racks
 - [flat-throughput-measured-again](experiments/flat-throughput-measured-again.md): 150,000 partitions gave 0.83 to 1.02 of the rate with 1,000, in single runs; thirty crowded nodes mostly measure their warm-up and the scheduler
 - [idle-tenants](experiments/idle-tenants.md): commits that change nothing, empty polls, and the tick of an idle journal
 - [journals-per-node](experiments/journals-per-node.md): leading 3, 10 or 30
 - [many-groups-producers-and-monitors](experiments/many-groups-producers-and-monitors.md): 30,000 committing groups through kills, millions of passing producers, and a monitor of every partition
+- [neighbours-on-eighteen-cores](experiments/neighbours-on-eighteen-cores.md): all 32 cases pass on cores of their own, after two faults of the harness were mended; three miss on shared ones
 - [neighbours-on-six-cores](experiments/neighbours-on-six-cores.md): no error and no change of leader in any case, but many delays miss their limits on crowded cores, as some of 0.3.0's do
 - [recorded-check-of-the-bucket-queues-and-compaction](experiments/recorded-check-of-the-bucket-queues-and-compaction.md): the new features under faults in one cluster, judged from outside: what held, what broke, and what wasn't tested
 - [runs-for-rates](experiments/runs-for-rates.md): each run behind the published rates, on one machine and on thirty
@@ -243,6 +248,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [speed-work-after-0.2.0](experiments/speed-work-after-0.2.0.md): it failed its tests, so only its fixes are in the product; the rest is a patch
 - [stalls-of-a-restart](experiments/stalls-of-a-restart.md): where the time goes in a failover and a handover
 - [stalls-of-cold-starved-nodes](experiments/stalls-of-cold-starved-nodes.md): the fixes since 9ae158a8 left the margin of the straggler's campaign as it was, and it is thin
+- [the-last-runs-of-0.4.0](experiments/the-last-runs-of-0.4.0.md): every run behind the release's results: rivals, thirty nodes, faults at peak and the sustained rate
 - [the-release-beside-its-rivals](experiments/the-release-beside-its-rivals.md): every run behind the README's table, and the distance from the first working version
 - [the-sustained-rate-with-everything-on](experiments/the-sustained-rate-with-everything-on.md): 0.3.0 sustains about 35,000 messages a second on a node of four cores, the new data path 148,000, and a later build 173,000
 - [the-whole-service-on-thirty-machines](experiments/the-whole-service-on-thirty-machines.md): the target rate with TLS, logins and every tenant on its own connections, beside the relay
@@ -287,6 +293,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [review-of-tests-changed-with-overload-and-returns](experiments/review-of-tests-changed-with-overload-and-returns.md): 757674b8 to 814cf475, by somebody who wrote none of them: two cases of the window lost their cold start, and a recorder's limit grew more than it had to
 - [review-of-tests-changed-with-the-new-data-path](experiments/review-of-tests-changed-with-the-new-data-path.md): 95fbbe20 to c8e3a86f, by somebody who wrote none of them: two limits had been raised without a reason
 - [review-of-the-last-tests-changed-before-0.3.0](experiments/review-of-the-last-tests-changed-before-0.3.0.md): which checks became weaker in the last 151 commits of the release
+- [review-of-the-last-tests-changed-before-0.4.0](experiments/review-of-the-last-tests-changed-before-0.4.0.md): the commits that three earlier reviews left out, and those after them; the known bugs' scripts and a recorded upgrade, run again
 - [review-of-transactions-the-console-and-changed-tests](experiments/review-of-transactions-the-console-and-changed-tests.md): Compaction could never finish behind slow searches for aborts; one difference from Kafka; four weaker tests
 - [reviewing-partitions-that-move](experiments/reviewing-partitions-that-move.md): a dropped replica could have a whole piece trimmed, six lesser defects, and what was found sound
 - [reviewing-recovery](experiments/reviewing-recovery.md): lost metadata by the runbook, stale logs that won, and tests that had been loosened
@@ -355,6 +362,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-machines-own-name-is-on-loopback](bugs/commands/a-machines-own-name-is-on-loopback.md): a machine's own name isn't loopback among other machines
 - [a-new-key-held-up-a-rolling-restart](bugs/commands/a-new-key-held-up-a-rolling-restart.md): Its wait for health never ends while two keys are in use
 - [a-node-misreads-its-surroundings](bugs/commands/a-node-misreads-its-surroundings.md): late keys are awaited, and the launcher reads flags by name
+- [a-password-that-looks-like-another](bugs/commands/a-password-that-looks-like-another.md): a trailing space became part of a password without a word; a title row was blamed on a separator
 - [a-quota-called-tenant](bugs/commands/a-quota-called-tenant.md): an unknown quota passed for the tenant's name
 - [a-refused-alteration-half-applied](bugs/commands/a-refused-alteration-half-applied.md): `topic alter` failed, and had shortened the retention
 - [a-waiting-journal-of-no-size](bugs/commands/a-waiting-journal-of-no-size.md): the preview of a loss showed 0B for a log that held messages
@@ -384,6 +392,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-debt-held-up-acceptances](bugs/queues/a-debt-held-up-acceptances.md): a throttled fetch lay unread, with all that was in it or behind it
 - [a-first-commit-ahead-of-a-write-is-refused](bugs/groups/a-first-commit-ahead-of-a-write-is-refused.md): a shard that loaded during a connection's silence doubted its commit
 - [a-full-queue-lowers-commits](bugs/groups/a-full-queue-lowers-commits.md): a commit that a full queue refused was repeated after later ones; still open for other retriable errors
+- [a-group-without-a-topic-showed-zero](bugs/queues/a-group-without-a-topic-showed-zero.md): after its topic was made again, a queue listed 0 waiting while six jobs waited
 - [a-java-member-repeats-an-old-commit](bugs/groups/a-java-member-repeats-an-old-commit.md): a commit at close hid an accepted loss from the next consumer
 - [a-job-cost-its-whole-batch](bugs/queues/a-job-cost-its-whole-batch.md): a worker that took one job at a time was throttled far below its quota
 - [a-late-commit-after-a-rejoin](bugs/groups/a-late-commit-after-a-rejoin.md): and even then, if it is beyond the partition's end
@@ -391,6 +400,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-limit-dropped-an-unseen-job](bugs/queues/a-limit-dropped-an-unseen-job.md): Only a rejection drops a message; one that reaches its limit without a dead-letter topic is parked
 - [a-loading-shard-lowers-commits](bugs/groups/a-loading-shard-lowers-commits.md): open; librdkafka repeats a refused commit after later ones, and holding commits made it worse
 - [a-move-failed-the-stuck-message-test](bugs/queues/a-move-failed-the-stuck-message-test.md): On a slow machine its writes turned the partition hot; two other leads were ruled out
+- [a-moved-queue-kept-its-room](bugs/queues/a-moved-queue-kept-its-room.md): after a few moves, a tenant's queues could be down to one message at a time
 - [a-moved-redrive-expired](bugs/queues/a-moved-redrive-expired.md): Only the redrive's own commits asked to be kept
 - [a-partial-reset-replayed-added-partitions](bugs/queues/a-partial-reset-replayed-added-partitions.md): A group enrols in a topic's first partition, with the count of partitions
 - [a-pattern-matched-with-anothers-rights](bugs/groups/a-pattern-matched-with-anothers-rights.md): whoever sent the next heartbeat matched all of the group's patterns
@@ -469,12 +479,14 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [an-empty-read-after-a-copied-state](bugs/reads/an-empty-read-after-a-copied-state.md): the piece had gone without being seen as sealed
 - [an-old-count-of-partitions](bugs/reads/an-old-count-of-partitions.md): and did so with no fault, just after another node had confirmed the new one
 - [closes-stall-a-healthy-journal](bugs/reads/closes-stall-a-healthy-journal.md): without a quorum, librdkafka backed off from a node that kept sending it away
+- [consumers-that-stayed-behind](bugs/reads/consumers-that-stayed-behind.md): a moved partition's evicted messages came 1 MiB to a fetch; the background budget wasn't the cause
 - [consumers-without-sessions-took-all-cores](bugs/reads/consumers-without-sessions-took-all-cores.md): each repeated its whole list every 50 ms; they now take turns
 - [default-clients-and-a-frozen-leader](bugs/reads/default-clients-and-a-frozen-leader.md): no node can end the client's wait, so a front door does
 - [deposed-leader-keeps-clients](bugs/reads/deposed-leader-keeps-clients.md): A deposed leader kept its producers
 - [describing-all-topics-hangs](bugs/reads/describing-all-topics-hangs.md): Describing 150,000 topics never returned
 - [errors-for-delays-restart-kafkajs](bugs/reads/errors-for-delays-restart-kafkajs.md): five retriable errors restart its consumer, so it is now told nothing while records wait for memory or the bucket
 - [existing-topics-called-absent](bugs/reads/existing-topics-called-absent.md): a coordinator that was a moment behind refused a consumer for good
+- [librdkafka-keeps-a-dead-leader-for-look-ups](bugs/reads/librdkafka-keeps-a-dead-leader-for-look-ups.md): a consumer's look-ups failed for minutes without asking any node; the client's defect
 - [moves-starve-a-listing-of-sizes](bugs/reads/moves-starve-a-listing-of-sizes.md): DescribeLogDirs began again after each wait, and met new arrivals
 - [no-such-topic-while-it-is-served](bugs/reads/no-such-topic-while-it-is-served.md): a repeated deletion didn't wait for the leaders
 - [searches-at-rest](bugs/reads/searches-at-rest.md): failed searches kept a tenant's others out
@@ -585,6 +597,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ### Replication and health
 
+- [a-broken-link-passed-for-weakness](bugs/replication/a-broken-link-passed-for-weakness.md): each had dropped the other from its in-sync sets, which counted as lateness for ever
 - [a-busy-node-looked-dead](bugs/replication/a-busy-node-looked-dead.md): a survey took a refusal of too many requests for a dead node
 - [a-cleaned-copy-whose-id-was-taken-again](bugs/replication/a-cleaned-copy-whose-id-was-taken-again.md): the source thought itself behind, for ever
 - [a-disk-on-the-edge-churned-in-sync-sets](bugs/replication/a-disk-on-the-edge-churned-in-sync-sets.md): a follower that was dropped for its disk served no hold
@@ -759,6 +772,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [the-pool-took-the-replies-memory](bugs/bucket/the-pool-took-the-replies-memory.md): with a heap of 256 MiB, large messages and a slow bucket, nodes ran out of direct memory
 - [two-full-replicas](bugs/storage/two-full-replicas.md): two full disks stopped a partition for a minute while others had room
 - [two-savers-of-the-catalog-share-a-name](bugs/bucket/two-savers-of-the-catalog-share-a-name.md): two nodes saved it in the same millisecond
+- [two-tables-took-turns-at-being-late](bugs/bucket/two-tables-took-turns-at-being-late.md): a journal's backups failed for as long as both were written and cleaned; not fixed
 - [unscrubbed-checkpoints](bugs/storage/unscrubbed-checkpoints.md): silent damage cost a node its whole store at the next restart
 - [versions-stay-behind-delete-markers](bugs/bucket/versions-stay-behind-delete-markers.md): erasure asks the bucket about versions, and sweeps hidden keys
 - [written-partitions-exhaust-the-heap](bugs/storage/written-partitions-exhaust-the-heap.md): nothing was refused for the nodes' memory
@@ -781,6 +795,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-drained-node-that-came-back](bugs/controller/a-drained-node-that-came-back.md): a pause undid a finished decommission
 - [a-first-election-ignores-a-slow-disk](bugs/controller/a-first-election-ignores-a-slow-disk.md): a candidate timed only its earlier appends, so it gave up its first election
 - [a-full-disk-empties-the-term-file](bugs/controller/a-full-disk-empties-the-term-file.md): after an election on full disks, the controllers wait for an operator
+- [a-full-link-excused-a-slow-disk](bugs/controller/a-full-link-excused-a-slow-disk.md): links filled behind the disk, and each such second put off the demotion
 - [a-live-quorum-yields-to-a-loss](bugs/controller/a-live-quorum-yields-to-a-loss.md): nodes join a later era only once their own controllers can be no quorum
 - [a-move-with-a-lost-controller-disk](bugs/controller/a-move-with-a-lost-controller-disk.md): a moved cluster elected nobody if a controller that is no seed had an empty disk
 - [a-move-without-the-list-of-controllers](bugs/controller/a-move-without-the-list-of-controllers.md): seeds passed on only the controllers that a file of hints named

@@ -67,8 +67,8 @@ bin/failover peak --nodes 3 --node-cores 4 --tenants 3000 --hot-tenants 6 --rate
 
 Copying outran the producers, and the node led nothing meanwhile. Its share was cut twice as it copied. Two of the bad seconds in its absence were the kill's, and we didn't trace the other ten.
 
-**The other two nodes ran a marking cycle nearly every second while they were copied from,** and hardly any before. `Frames.expectedBytes` doesn't count a `SomeBatches`.
-So each reply of 1 MiB is encoded in an array that doubles up to 2 MiB, which G1 treats as old at once.
+**The other two nodes ran a marking cycle nearly every second while they were copied from,** and hardly any before. `Frames.expectedBytes` didn't count a `SomeBatches`.
+So each reply of 1 MiB was encoded in an array that doubled up to 2 MiB, which G1 treats as old at once.
 
-[This patch](faults-at-peak-on-own-cores.patch) counts it. On starved cores, at a fifth of the rate, the sources then allocated no such array in 12 s instead of 298, and 0.1 GB in large pieces instead of 2.1.
+It now does. On starved cores, at a fifth of the rate, the sources then allocated no such array in 12 s instead of 298, and 0.1 GB in large pieces instead of 2.1.
 What that does to delays hasn't been timed. The node was home after 26 s without it and not after 30 s with it, but those runs' cores were too few to tell.
