@@ -78,3 +78,10 @@ bin/failover peak --nodes 3 --node-cores 4 --tenants 3000 --hot-tenants 6 --rate
 
 The door asks three nodes for the controller's verdicts, a third of the list apart. With nine nodes numbered across three zones in turn, all three were in one zone, whose loss would have left the door to its slower checks.
 They are now chosen by rack. This was found by reading.
+
+## The rules in 0.4.0
+
+A node leads nothing while it takes on its replicas, or copies what it has missed. Once it is in sync everywhere, it gets two journals a second, hot ones first.
+It gets only one in five seconds while it commits later than its peers, or stays behind without copying.
+A busy quiet journal has a second to itself, since each of its tenants must find the new leader and log in.
+For the same reason, a node that is stopping spreads its busy quiet journals over 2 s (`StoppingTurn`). The others go at once.

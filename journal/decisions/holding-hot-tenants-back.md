@@ -82,3 +82,11 @@ That shows no gain, so it was left out. Without it, the median second's p99 is u
 Half of a quiet write's p99 passed between its admission and its commit.
 
 The two windows stay apart, since [on a full link](pacing-bulk-bytes.md) hot journals' bytes would otherwise take the room of quiet ones.
+
+## The rules in 0.4.0
+
+| most quiet writes | each window |
+|---|---|
+| are on time | Grows to what it commits in half a second: from a quarter of `window.bytes` to all of it |
+| have been late for three ticks | Shrinks by 30% a tick, to a 32nd of `window.bytes` |
+| have been late for ten ticks in all, though it is nearly closed | Is at least a quarter for 30 s, since busy tenants aren't the cause |

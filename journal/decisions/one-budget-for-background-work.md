@@ -48,3 +48,24 @@ Each quiet journal that moves has its tenants refused once, and they then find t
 The new process's first logins took 0.35 to 0.7 s. So hot journals now go first, and a busy quiet one has a second to itself.
 
 **What went wrong.** With hot journals first for every node, a straggler in `SlowNodeTest` ended up overloaded. A node that has lately been slow now gets its lightest first, as before.
+
+## The rules in 0.4.0
+
+Each kind of background work has a rate. It is halved at each late tick, and grows by an eighth at each other tick in which the work wants more. It never falls under its floor (`Work`).
+
+| work | paced at | floor, in MiB a second |
+|---|---|---|
+| Feeding committed entries to a follower that is behind | The leader | 16, and twice what those journals grow by |
+| Copying partitions to one that is further behind | The node that is copied from | The same, counting those that wait for their turn |
+| Consumers' [backlogs](../../docs/internals/storage.md#backlogs) | The node that reads | 32, and for each consumer twice what its partition grows by |
+| Uploads, each counted as 4 MiB at least | The leader | 16, and twice what it appends |
+| Reading uploads back | The leader | The same |
+| Reading the bucket to rewrite objects; to check them | The leader | 8; 1 |
+
+- **A journal that is short of copies isn't paced.**
+- **Catching up is paced by the sender,** since a node that has just returned leads nothing, and only its neighbours see what it does to commits. Its first round also keeps to `catch.up.mb.per.second`.
+- **A follower that gains nothing in two rounds** goes on only while the quiet writes that it leads are on time, for 30 s. Then it tries again (`CatchUpRounds`).
+- **Three rules stand beside the budget,** which [can't do their jobs](a-gentle-return.md#the-loops-that-stay). `LightReaders` and `CatchUpReadCredits` say whose backlog goes first, and `RejoinPace` slows producers on a full link.
+- **The disk's scrub** needs no pacing, since it always runs at [its floor](../../docs/internals/storage.md#damage).
+
+`quire_background_allowed_bytes` shows each rate, and `quire_quiet_late_seconds_total` the late ticks. [The journal](one-budget-for-background-work.md) has the figures.

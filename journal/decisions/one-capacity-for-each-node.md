@@ -100,3 +100,21 @@ A link that is really full is still seen. One of three nodes was limited to 100 
 No leader changed in either of two runs, and every message was verified. The median second's quiet p99 was 148 and 258 ms, since replies aren't paced.
 
 With the change, five strikes on cores for which threads waited 47 to 79% of the time stalled writes for 1.8 to 6.6 s. In one, the undiallable controller fenced a sound node in the same commit that demoted itself. That wasn't traced.
+
+## The rules in 0.4.0
+
+A sound node has 100%, and every other figure is a measurement (`NodeCapacity`).
+
+| the node | its capacity |
+|---|---|
+| has been late for 4 to 15 s, the later the sooner | Half of the share that it carried meanwhile, and at least 5% |
+| is as quick as its peers | After a pause, a tenth more every 2 s, and more slowly while the load lags behind |
+| is between the two | Stays. A weaker machine settles here |
+| turns late again during a trial | Is cut as before, and the pause at that figure doubles, from 3 s to an hour at most. It is then known to be weak, and moves by small steps unless it is far quicker or later than its peers |
+| is demoted as slow | Half at most |
+| has restarted | Half at least, with the shortest pause |
+| turned late under a partition that would fill any node | Stays, so that the partition isn't passed round |
+
+Rows hold verdicts on load and capacities from cluster version 3. Before that the controller acts on them all the same, but its successor measures afresh.
+
+- **Nothing is evened out while all nodes are full,** and for 10 s afterwards. That is when most leaders hold tenants back and no late follower explains it, or three quarters of the nodes acknowledge entries 50 ms later than at their best. Only a node that is later than the rest, and gets less done, is cut then. Only a quick one with little load is given more.
