@@ -2,7 +2,7 @@
 <!-- index: Reviews and checks | the commits that three earlier reviews left out, and those after them; the known bugs' scripts and a recorded upgrade, run again -->
 
 A model that wrote none of the changes read what lay between and after the [first](review-of-tests-changed-since-0.3.0.md), [second](review-of-tests-changed-with-the-new-data-path.md) and [third](review-of-tests-changed-with-overload-and-returns.md) reviews:
-`b9b73cf7` to `95fbbe20`, `c8e3a86f` to `757674b8`, and `814cf475` to `b1e80bcc`. It also read again every removed line of the simulator's and the fault tests' checkers since `bac07bb9`, which only renamed.
+`b9b73cf7` to `95fbbe20`, `c8e3a86f` to `757674b8`, and `814cf475` to `2fa5cc73`. It also read again every removed line of the simulator's and the fault tests' checkers since `bac07bb9`, which only renamed.
 The 151 commits before 0.3.0 have [their own review](review-of-the-last-tests-changed-before-0.3.0.md). Verdicts are by reading, unless a run is named.
 
 ## Tightened
@@ -34,7 +34,7 @@ The 151 commits before 0.3.0 have [their own review](review-of-the-last-tests-ch
 | `JobTest` | No race: the file is whole before the command starts |
 | `NewTenantTest.jobsInAnAddedPartition…` | No race found, and three runs passed on two shared cores. It needs no browser, but is skipped with its class where there is none |
 | `SqsInFlightTest`, `Inspector` | Stricter: a case is no longer expected to fail, and a settled cluster may keep no whole row with a sealed piece |
-| `QueueCommandsTest.aGroupWhoseTopicWasMadeAgain…`, `SendBudgetTest`, `MovedPartitionInTheBucketTest`, `PasswordTest` | New cases, with no race found. The first, the only one on real nodes, passed three times |
+| `QueueCommandsTest.aGroupWhoseTopicWasMadeAgain…`, `SendBudgetTest`, `FramesTest`, `MovedPartitionInTheBucketTest`, `PasswordTest` | New cases, with no race found. The first, the only one on real nodes, passed three times |
 | `ModelCluster`, `LoneLeader`, `QueueStory`, `LauncherTest`, `RedriveTest`, `CommandReference` | New options and helpers, with the old assertions |
 
 ## The known bugs' scripts
@@ -51,7 +51,7 @@ Nineteen, nearly all about queues, passed again on `2a98bff7`.
 
 ## The upgrade from 0.3.0
 
-All 35 applications of the independent acceptance suite passed on `2a98bff7`. These are all the runs of `bin/rolling-upgrade`, whose limit is 400 ms:
+All 35 applications of the independent acceptance suite passed on `2a98bff7`. These are all the runs of `bin/rolling-upgrade`, the last three on that commit. Its limit is 400 ms:
 
 | Cores | Added load | Longest stall, ms | Outcome |
 |---|---|--:|---|
