@@ -28,3 +28,29 @@ Bold figures miss the limit of 50 ms. Every acknowledged message was read. Offer
 - **Against the best rival at 80,000, Quire's p99 is 0.51 times, and its p50 1.19 times.** The targets were 0.6 and 1. [0.3.0](figures-of-earlier-releases.md#beside-pulsar-rocketmq-and-kafka) had 0.8 and 2.0, on another machine.
 - **The shorter delays cost CPU:** 4.7 and 5.8 cores, where 0.3.0 used 3.0 and 3.4.
 - In Quire's third run at 160,000, the slowest write of each second took at most 17 ms, but for two seconds in a row with 108 and 218. The shared disk is a guess: nothing recorded its flushes.
+
+## Thirty nodes
+
+Build `e0449e0d` and 0.3.0, on 20 cores, in this order. Each had the launcher's own settings, and both had the newer generator.
+[Earlier searches](flat-throughput-measured-again.md) ran out of time, so the generator had [a patch](the-last-runs-of-0.4.0.patch), which `STAIRS=1` turns on.
+It probes for 80 s, or up to 125 s while probes keep passing or none has, stepping up after a pass and down after misses. Then it holds the best rate that passed, for 30 s. Every first hold passed, and nothing higher was then held.
+
+| build | partitions | msgs/s | quiet ack p50; p99 in the hold, ms | the next rate up that missed | first probe to pass | connections | host |
+|---|--:|--:|---|--:|--:|--:|--:|
+| 0.3.0 | 150,000 | 350,000 | 13; 35 | None was tried | 30th | 3,182 | 10.8% |
+| `e0449e0d` | 150,000 | 719,598 | 22; 43 | 756,000 | 2nd | 3,182 | 0.0% |
+| `e0449e0d` | 1,000 | 666,294 | 20; 41 | 692,000 | 1st | 694 | 0.0% |
+| 0.3.0 | 150,000 | 755,579 | 17; 46 | 770,000 | 8th | 3,182 | 0.0% |
+| `e0449e0d` | 1,000,000 | 652,695 | 21; 45 | 713,000 | 1st | 5,870 | 0.0% |
+| `e0449e0d` | 150,000 | 799,554 | 22; 41 | 840,000 | 1st | 3,182 | 0.0% |
+| `e0449e0d` | 1,000 | 726,865 | 20; 50 | 785,000 | 1st | 694 | 0.0% |
+| 0.3.0 | 150,000 | 755,578 | 15; 43 | 770,000 | 5th | 3,182 | 0.0% |
+| `e0449e0d` | 150,000 | 785,016 | 21; 38 | 840,000 | 1st | 3,182 | 0.0% |
+
+All were verified but the first, in which 8,192 messages expired unread, at a retention of 4 s. None was lost or wrong.
+
+- **1.04 times 0.3.0's rate, where the target was 1.1.** The ranges overlap. The newer build keeps the limits sooner after its start, and its p50 is about 6 ms longer, probably for its [rests](../decisions/threads-on-a-crowded-machine.md).
+- **Throughput is flat:** 1.13 and 0.94 of the rate with 1,000 partitions, where the targets were 0.9 and 0.8. Those rest on two runs with 1,000, and one with a million.
+  Why 1,000 partitions were slower wasn't traced. Their quiet tenants have a tenth as many connections to queue on.
+- The nodes used 19 to 20 of their cores at every rate, and the p99 was near 40 ms even at 350,000. So a few milliseconds move the result by a tenth.
+- There wasn't time to run the first working version.
