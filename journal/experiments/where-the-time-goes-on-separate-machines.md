@@ -169,3 +169,7 @@ So these two mostly waited for others. Twelve nodes were called saturated at som
 ## Six nodes, with their faults
 
 **The question.** With a broken link no longer taken for weakness, do six nodes keep hot tenants up for five minutes, through a destroyed machine and a roll, and with a bucket? If they fall behind, what holds the writes back?
+
+## Thirty nodes for five minutes, and rolled
+
+**The question.** Six nodes have no room to lose one at the full rate, and thirty have. With the pacer mended, do thirty keep hot tenants up for five minutes, and does any write wait 10 s when they are rolled and one is destroyed?
