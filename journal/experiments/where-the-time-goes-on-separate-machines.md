@@ -170,6 +170,63 @@ So these two mostly waited for others. Twelve nodes were called saturated at som
 
 **The question.** With a broken link no longer taken for weakness, do six nodes keep hot tenants up for five minutes, through a destroyed machine and a roll, and with a bucket? If they fall behind, what holds the writes back?
 
+A fifth set lost 0.1 to 2.6 cores a machine to its hosts, and that changed by the minute. Each row is one run, in order, at 300,000 a second unless it says otherwise.
+
+| | carried | quiet ack p50; p99, ms | hot read p99, s |
+|---|--:|---|--:|
+| b5d51681, 150 s | 297,000 | p99 174 to 754, by generator | 15 to 40 |
+| Relay, 30 s | all | 10 to 64; 50 to 454, by generator | 0.1 to 1.7 |
+| Six runs that [found the pacer to bind](../decisions/pacing-bulk-bytes.md#paths-that-stall-or-keep-changing-their-rate) | up to 347,000 | | |
+| Relay, 30 s, while tenants were being created | 297,000 | 26; 237 | 7.8 |
+| With the pacer mended, 100 s; one host took 2 cores | **282,000** | 59; 281 | **25** |
+| The same with a bucket over HTTPS, at 150,000; the first 88 s | all | the median second's p99 was 134 | 0.4 in the median second, 5.3 at worst |
+
+**Six nodes still fall behind when a host takes a third of a machine.** The others then send 164 to 185 MB/s each, and the tunnel's one thread took 0.7 to 0.9 of a core at such rates. In that run the groups' requests also had a p99 of 5 to 15 s, which wasn't traced.
+
+One load machine was far slower than the rest. In four of the six runs its set-up ended too late, so they lacked a fifth of their load. In another its consumer fell behind the retention of 10 s, and 1.8 million messages expired unread. It was replaced before the last of them.
+
+**The bucket** was one MinIO on a seventh machine. It cost each node 0.1 of a core. That machine's disk couldn't hold the run, so old objects were emptied, as `benchmarks/service` does. After the restarts, nodes read some again, and rightly reported them as damaged.
+
+| under that load | quiet p99 in the worst second, s | longest wait, on the two generators looked at, s |
+|---|--:|--:|
+| All six were rolled, in 150 s | 1.9 to 4.7 for each node | 18, a hot write |
+| One machine was destroyed; no front door | 34 | 35 |
+
+The last is [the clients' timeout of 30 s](../../docs/reference/known-issues.md). Three generators verified every message. Two gave no verdict, since one of their groups found no coordinator in 90 s. By reading, the generator may ask the silent node three times running.
+
 ## Thirty nodes for five minutes, and rolled
 
 **The question.** Six nodes have no room to lose one at the full rate, and thirty have. With the pacer mended, do thirty keep hot tenants up for five minutes, and does any write wait 10 s when they are rolled and one is destroyed?
+
+Thirty machines of six cores and 24 of four ran 681eef28, without a bucket. Clients' timeout was 5 s, since there was no front door. It was one run of 568 s at 1,500,000 a second.
+
+| | carried | quiet p99 in the median second; the worst, ms | hot read p99 in the median second, s | longest wait of a hot write, s |
+|---|--:|---|--:|--:|
+| **Five minutes with no fault** | **all** | 159; 1,253 | 3.6 | 35 |
+| 210 s in which five nodes were rolled | 1,466,000 | 212; 1,425 | 10 | 58 |
+| 55 s in which a sixth was, and a machine was destroyed | 1,565,000 | 227; 5,702 | 16 | 66 |
+
+| | quiet ack p50; p99, ms | hot read p99, s |
+|---|---|--:|
+| Quire's whole run, faults included, on the median generator | 33; 270 | about 24 |
+| Relay before it, 30 s, while tenants were being created | 23; 390 | 7.8 |
+| Relay after it, 60 s, with a new machine for the destroyed one | 28; 237 | 3.7 |
+
+Against the second relay, Quire's p50 is 1.2 times and its p99 1.1 times. Those are a median of generators against a pooled figure, from different minutes. **Hot tenants didn't keep up,** and nor did the relay's. No quiet write waited over 6.7 s.
+
+Twenty-three generators verified all their 861 million messages. **The other gave no verdict:** one of its idle groups had read no metadata in 90 s, at a time and for a reason that its log doesn't show. It had read as many messages as were acknowledged.
+
+**The roll was given up after six nodes.** Each took 14 to 39 s, and the sixth waited 104 s until stopping was safe. Its neighbour had lost 2.1 cores to its host, and was out of sync at 13% of a share until it was demoted.
+
+| the five minutes | median | 90% | most |
+|---|--:|--:|--:|
+| Cores computing; in the kernel, with the tunnels | 1.1; 2.1 | 1.3; 2.2 | 1.4; 2.3 |
+| Cores idle; taken by the host | 2.1; 0.6 | 2.4; 1.0 | 2.6; 1.4 |
+| The node's threads ran; waited for a core, in cores | 1.6; 1.8 | 1.8; 2.1 | 1.9; 2.5 |
+| Sent, MB/s | 172 | 186 | 195 |
+| Flush p50; p99, ms | 0.4; 4.9 | 0.5; 7.8 | 0.6; 8.9 |
+| Commit p50; p99, ms | 16; 163 | 28; 289 | 34; 429 |
+| Busy tenants held back, part of the time | 0.15 | 0.37 | 0.60 |
+| Changes of in-sync sets, a minute | 8 | 23 | 25 |
+
+**What binds,** by inference: a machine's tunnel carries little more than a share. So what a starved node sheds fills its neighbours, and a backlog drains slowly. The nodes used 1.6 of their four cores. Shares were cut 109 times in the whole run.
