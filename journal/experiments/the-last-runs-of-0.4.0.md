@@ -54,3 +54,62 @@ All were verified but the first, in which 8,192 messages expired unread, at a re
   Why 1,000 partitions were slower wasn't traced. Their quiet tenants have a tenth as many connections to queue on.
 - The nodes used 19 to 20 of their cores at every rate, and the p99 was near 40 ms even at 350,000. So a few milliseconds move the result by a tenth.
 - There wasn't time to run the first working version.
+
+## Faults at peak
+
+0.3.0 ran first, and then `2a98bff7` three times. There wasn't time to repeat 0.3.0. The rate of 190,000 is 65% of what the newer build sustained on another machine, and probably more of 0.3.0's.
+A cell has the bad seconds; the stall in ms; and the quiet p99 of the median second and of the worst. "After" ends when all is well again, or after 22 s. All four runs were verified.
+
+| step | 0.3.0 | first | second | third |
+|---|---|---|---|---|
+| `calm:5` | 1 of 5; 129; 31, 55 | 1 of 5; 120; 26, 84 | 0 of 5; 65; 26, 35 | 0 of 5; 61; 19, 34 |
+| `kill:6:10` | 2 of 10; 848; 39, 520 | 2 of 10; 827; 30, 492 | 2 of 10; 987; 37, 668 | 2 of 10; 705; 26, 481 |
+| After | 17 of 22; 434; 62, 130 | 10 of 22; 291; 49, 89 | 14 of 23; 440; 58, 102 | 3 of 22; 309; 35, 52 |
+| `roll:2` | 35 of 44; 983; 64, 754 | 10 of 49; 553; 39, 110 | 24 of 50; 360; 49, 102 | 8 of 52; 338; 34, 82 |
+| After | 4 of 10; 216; 44, 128 | 1 of 5; 133; 38, 52 | 1 of 5; 144; 28, 57 | 1 of 5; 428; 31, 77 |
+| `zone:c:8` | 8 of 8; 5,702; 1,344, 5,407 | 7 of 8; 5,800; 1,864, 5,440 | 7 of 8; 6,259; 2,720, 5,800 | 8 of 9; 5,734; 1,442, 4,686 |
+| After | 22 of 22; 414; 72, 232 | 8 of 23; 291; 44, 139 | 18 of 23; 219; 62, 112 | 14 of 22; 334; 55, 153 |
+| `freeze:5:6` | 5 of 6; 3,588; 1,153, 3,129 | 5 of 6; 3,195; 809, 3,047 | 4 of 6; 3,097; 766, 3,031 | 5 of 6; 3,211; 1,438, 3,031 |
+| After | 13 of 19; 254; 56, 114 | 5 of 20; 133; 39, 60 | 2 of 22; 117; 33, 74 | 4 of 22; 161; 36, 68 |
+| `storm:6000` | 4 of 4; 230; 89, 103 | 4 of 5; 651; 69, 272 | 3 of 4; 356; 83, 177 | 4 of 4; 455; 100, 140 |
+| All were in after, s | 4.4 | 4.6 | 3.7 | 4.0 |
+| After | 4 of 9; 201; 43, 124 | 2 of 6; 635; 36, 58 | 1 of 6; 140; 25, 52 | 1 of 5; 89; 36, 52 |
+| `surge:580000:15` | 17 of 17; 13,500; 179, 238 | 18 of 18; 5,472; 110, 150 | 17 of 18; 471; 66, 148 | 19 of 19; 3,178; 113, 170 |
+| Both loads carried, msgs/s | 421,851 | 545,705 | 683,868 | 606,785 |
+| After | 22 of 23; 15,335; 58, 268 | 6 of 10; 5,833; 38, 136 | 1 of 5; 285; 26, 80 | 5 of 9; 2,982; 44, 94 |
+| `slow-disk:4:10:100` | | | | 7 of 10; 3,457; 136, 426 |
+| After | | | | 8 of 19; 256; 44, 104 |
+| `slow-disk:2:10:100` | | | | 7 of 10; 4,030; 307, 420 |
+| After | | | | 3 of 20; 160; 33, 73 |
+| `half-cpu:6:60` | | | | 51 of 60; 1,040; 69, 276 |
+| After | | | | 1 of 6; 328; 23, 52 |
+| Host | 0.8% | 0.2% | 0.3% | 0.0% |
+
+- After each kill and each zone's loss, in both builds, not every journal was in sync and home within the 22 s. So those counts of bad seconds are lower bounds, and the next step began during the return.
+- The node that had had half its CPU held 98% of a share 6 s later.
+- **The worst second of a storm of logins was worse than 0.3.0's in all three runs:** 140 to 272 ms, against 103.
+- Freezes and cuts were shorter than the 30 s of the targets. An empty disk, a long absence and `--thirty` weren't run.
+
+**Thirty nodes through kills,** once, with the same build. After the controller's kill, new leaders served in 526 ms, the stall was 684 ms, and the node was in sync 15.7 s after its start.
+The other kill's figures were cut from the output, but 684 ms was the whole run's longest wait. Its quiet p99, kills included, was 53.5 ms.
+An earlier attempt with `--front-door` never began, on a machine without HAProxy.
+
+## Neighbours
+
+`bin/neighbours` ran once with `2a98bff7`, in 453 s, while the host took 0.1%. It exited with 1, since `many-members`' tally didn't show its whole attack. The quiet tenant's writes had a p99 of 8 ms in that case.
+These are the p99s, in ms, of the calm case and of all in which writes took over 30 ms, or anything over 100.
+
+| case | write | fresh | old | commit | login | topics | groups | create |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `none` | 12 | 11 | 10 | 12 | 26 | 16 | 24 | 31 |
+| `large-offset-metadata` | 35 | 35 | 29 | 48 | 58 | 38 | 97 | 60 |
+| `mass-topic-creation` | 39 | 39 | 38 | 39 | 52 | 37 | 73 | 66 |
+| `topic-churn` | 43 | 43 | 48 | 42 | 74 | 79 | 89 | 88 |
+| `largest-messages` | 39 | 38 | 28 | 44 | 27 | 19 | 40 | 39 |
+| `silent-strangers` | 7 | 7 | 8 | 8 | 379 | 15 | 17 | 32 |
+| `unfinished-peer-hellos` | 49 | 46 | 55 | 50 | 42 | 30 | 64 | 61 |
+| `silent-crowd` | 7 | 7 | 8 | 8 | 379 | 11 | 21 | 20 |
+| `hello-crowd` | 12 | 12 | 13 | 12 | 116 | 21 | 20 | 29 |
+| `sqs-small-requests` | 35 | 37 | 37 | 30 | 34 | 32 | 58 | 46 |
+| `sqs-large-messages` | 32 | 29 | 32 | 36 | 39 | 35 | 57 | 56 |
+| `generated` | 27 | 29 | 33 | 32 | 48 | 38 | 122 | 54 |
