@@ -176,14 +176,14 @@ A fifth set lost 0.1 to 2.6 cores a machine to its hosts, and that changed by th
 |---|--:|---|--:|
 | b5d51681, 150 s | 297,000 | p99 174 to 754, by generator | 15 to 40 |
 | Relay, 30 s | all | 10 to 64; 50 to 454, by generator | 0.1 to 1.7 |
-| Six runs that [found the pacer to bind](../decisions/pacing-bulk-bytes.md#paths-that-stall-or-keep-changing-their-rate) | up to 347,000 | | |
+| Seven runs that [found the pacer to bind](../decisions/pacing-bulk-bytes.md#paths-that-stall-or-keep-changing-their-rate) | up to 347,000 | | |
 | Relay, 30 s, while tenants were being created | 297,000 | 26; 237 | 7.8 |
 | With the pacer mended, 100 s; one host took 2 cores | **282,000** | 59; 281 | **25** |
 | The same with a bucket over HTTPS, at 150,000; the first 88 s | all | the median second's p99 was 134 | 0.4 in the median second, 5.3 at worst |
 
 **Six nodes still fall behind when a host takes a third of a machine.** The others then send 164 to 185 MB/s each, and the tunnel's one thread took 0.7 to 0.9 of a core at such rates. In that run the groups' requests also had a p99 of 5 to 15 s, which wasn't traced.
 
-One load machine was far slower than the rest. In four of the six runs its set-up ended too late, so they lacked a fifth of their load. In another its consumer fell behind the retention of 10 s, and 1.8 million messages expired unread. It was replaced before the last of them.
+One load machine was far slower than the rest. In four of the seven runs its set-up ended too late, so they lacked a fifth of their load. In at least one other its consumer fell behind the retention of 10 s, and 1.8 million messages expired unread. It was replaced before the last of them.
 
 **The bucket** was one MinIO on a seventh machine. It cost each node 0.1 of a core. That machine's disk couldn't hold the run, so old objects were emptied, as `benchmarks/service` does. After the restarts, nodes read some again, and rightly reported them as damaged.
 

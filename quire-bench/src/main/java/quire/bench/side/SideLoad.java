@@ -58,13 +58,18 @@ abstract class SideLoad {
         if (dueNanos - untilNanos >= 0) {
             return false;
         }
-        Pause.until(dueNanos);
+        pauseWhileRunning(dueNanos);
         return running();
     }
 
     final void awaitEnd() {
-        while (running()) {
-            Pause.until(System.nanoTime() + Math.min(untilNanos - System.nanoTime(), RECHECK_NANOS));
+        pauseWhileRunning(untilNanos);
+    }
+
+    /** The trial may be ended early. */
+    private void pauseWhileRunning(long dueNanos) {
+        while (running() && System.nanoTime() - dueNanos < 0) {
+            Pause.until(System.nanoTime() + Math.min(dueNanos - System.nanoTime(), RECHECK_NANOS));
         }
     }
 
