@@ -60,7 +60,7 @@ All 35 applications of the independent acceptance suite passed on `2a98bff7`. Th
 | Six of its own | The same | 307 | Passed |
 | Six of its own | None | 223 | Passed |
 
-The first two also reported producers as stuck, with every message verified in the one whose report was kept. That is a fault of `quire bench`, and isn't fixed: each of its 512 churning threads sleeps until its turn, and `--stop-file` doesn't wake it.
+The first two also reported producers as stuck, with every message verified in the one whose report was kept. That is a fault of `quire bench`, since fixed: each of its 512 churning threads sleeps until its turn, and `--stop-file` doesn't wake it.
 Below six producers a second, some sleep for longer than the 90 s of patience.
 
 An independent recorder also ran across upgrades on four nodes, with a bucket, transactions, compaction, queues, groups, moves, Java and librdkafka. It had no logins and no SQS.
