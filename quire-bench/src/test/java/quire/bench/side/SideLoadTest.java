@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class SideLoadTest {
     @Test
+    @SuppressWarnings("NullAway") // Waiting uses nothing that loads share.
     void aWorkerWhoseTurnIsFarOffIsNotStuckWhenTheTrialEndsEarly() throws Exception {
         var worker = new CompletableFuture<Thread>();
         var load = new SideLoad(null) {
