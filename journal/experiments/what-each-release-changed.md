@@ -93,7 +93,7 @@
 - A node that was slow gets its hot load back within seconds, instead of ten or twenty minutes, and no load moves to a node that is late itself. `quire status` shows each node's [capacity and verdict](../../docs/operate/health.md), and says when a zone is full. A dead node's quiet journals are spread over four nodes.
 - In an overload, busy tenants are [held back](../../docs/internals/load-control.md#overload) until quiet ones queue for about 25 ms, and no node loses its share. `quire_held_back_seconds_total` shows when. A flood on a slow disk may now fill those 25 ms.
 - Catching up, consumers' backlogs, uploads and rewriting [slow down](../../docs/internals/load-control.md#background-work) while quiet tenants' writes are late, each to a floor. `quire_background_allowed_bytes` shows their rates.
-- A node that returns leads nothing while it still copies, however long that takes. Its hot journals come back first, and busy quiet ones one a second. A node that is stopping hands over its busy quiet journals in turns, over 2 s.
+- A node that returns leads nothing while it still copies, however long that takes. Its hot journals come back first, and busy quiet ones one a second.
 - `quire upgrade finalize` doesn't wait for a node that has been declared lost.
 
 ## 0.3.0

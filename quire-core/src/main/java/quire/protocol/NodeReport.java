@@ -46,8 +46,6 @@ public record NodeReport(
             List<HotPartition> hot,
             List<CooledPartition> cooled,
             long bytesPerSecond) {
-        private static final long BUSY_COST_PER_SECOND = 64 << 10;
-
         public Load(
                 int journal,
                 long otherCostPerSecond,
@@ -73,11 +71,6 @@ public record NodeReport(
         public long costPerSecond() {
             return otherCostPerSecond
                     + hot.stream().mapToLong(HotPartition::costPerSecond).sum();
-        }
-
-        /** Some dozens of writes a second. In a quiet journal they are many tenants', who must each log in to a new leader. */
-        public boolean isBusy() {
-            return costPerSecond() >= BUSY_COST_PER_SECOND;
         }
 
         void write(ByteWriter out) {

@@ -32,7 +32,6 @@ public final class RoleSwitch {
     private final Telemetry telemetry;
     private final Runnable settleSoon;
     private final HandoverGracePeriod handover = new HandoverGracePeriod();
-    private final StoppingTurn stoppingTurn = new StoppingTurn();
     private @Nullable LeaderRole leading;
     private @Nullable FollowerRole following;
     private long tick;
@@ -263,7 +262,6 @@ public final class RoleSwitch {
 
     void tick() {
         handover.tick();
-        stoppingTurn.tick();
         succession.tick(leaderLog());
         releaseHeldWrites();
         if (leading != null) {
@@ -322,10 +320,7 @@ public final class RoleSwitch {
         // One that holds up commits is deposed by the controller instead.
         boolean offDuty =
                 topology.conditionOf(self).holdsUpCommits() ? !topology.takesWork(self) : !topology.mayLead(self);
-        if (offDuty
-                && !stoppingTurn.isStillToCome(journal, role)
-                && context.hearsController()
-                && journal.replicaSet().hasFitterMember()) {
+        if (offDuty && context.hearsController() && journal.replicaSet().hasFitterMember()) {
             role.log().handOverTo(JournalRow.NOBODY, Leaving.FORCED);
         }
     }

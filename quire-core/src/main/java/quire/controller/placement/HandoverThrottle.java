@@ -2,9 +2,7 @@ package quire.controller.placement;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import quire.model.metadata.JournalKind;
@@ -23,10 +21,13 @@ final class HandoverThrottle {
     private static final int PATIENCE_SECONDS = 5;
     private static final int PER_SECOND = 2;
 
+    /** Some dozens of writes a second. Each of their tenants must find the new leader and log in. */
+    private static final long BUSY_COST_PER_SECOND = 64 << 10;
+
     private final IntPredicate keepsUp;
     private final Int2LongOpenHashMap copiedBytes = new Int2LongOpenHashMap();
     private final Int2LongOpenHashMap copiedBytesBefore = new Int2LongOpenHashMap();
-    private final Map<Integer, Boolean> isBusyByJournal = new HashMap<>();
+    private final Int2LongOpenHashMap costByJournal = new Int2LongOpenHashMap();
 
     private final Int2IntOpenHashMap secondsWaited = new Int2IntOpenHashMap();
 
@@ -36,12 +37,12 @@ final class HandoverThrottle {
 
     void report(int node, long copiedBytesEver, List<NodeReport.Load> loads) {
         copiedBytes.put(node, copiedBytesEver);
-        loads.forEach(load -> isBusyByJournal.put(load.journal(), load.isBusy()));
+        loads.forEach(load -> costByJournal.put(load.journal(), load.costPerSecond()));
     }
 
     /** How much of what {@link #admit} allows the journal takes. A quiet one with many tenants at work has a second to itself. */
     int placesOf(JournalRow row) {
-        return row.kind() == JournalKind.QUIET && isBusyByJournal.getOrDefault(row.id(), false) ? PER_SECOND : 1;
+        return row.kind() == JournalKind.QUIET && costByJournal.get(row.id()) >= BUSY_COST_PER_SECOND ? PER_SECOND : 1;
     }
 
     /** Called once a second, with the nodes that have journals to come. Returns how many each may take now. */
