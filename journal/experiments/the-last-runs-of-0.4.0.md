@@ -113,3 +113,29 @@ These are the p99s, in ms, of the calm case and of all in which writes took over
 | `sqs-small-requests` | 35 | 37 | 37 | 30 | 34 | 32 | 58 | 46 |
 | `sqs-large-messages` | 32 | 29 | 32 | 36 | 39 | 35 | 57 | 56 |
 | `generated` | 27 | 29 | 33 | 32 | 48 | 38 | 122 | 54 |
+
+## The sustained rate
+
+Build `785bcfbb`, with and without a bucket, in this order. There wasn't time for a third search without one. No request to the bucket failed during a hold.
+
+| bucket | msgs/s a node | quiet ack p50; p99; p99.9, ms | hot read p99 | µs a message | cores a node | uploaded; evicted, MB/s | host | verified |
+|---|--:|---|--:|--:|--:|---|--:|---|
+| Yes | 171,980 | 9.9; 36; 55 | 233 | 19.4 | 3.34 | 534; 532 | 0.9% | Yes |
+| No | 222,886 | 7.8; 21; 29 | 82 | 14.4 | 3.22 | | 0.0% | **No:** 665,051 of 163 million expired unread |
+| Yes | 188,394 | 11.0; 43; 64 | 254 | 18.3 | 3.44 | 583; 585 | 0.0% | Yes |
+| No | 222,886 | 9.3; 31; 48 | 623 | 15.0 | 3.35 | | 0.0% | Yes |
+| Yes | 198,000 | 11.1; 37; 56 | 315 | 17.4 | 3.45 | 617; 612 | 0.0% | Yes |
+
+The other steps follow, but for each search's first. They are thousands a second for all three nodes, and then the quiet ack p99 in ms. A miss is bold; where its p99 is under 50, another limit was missed.
+
+| search | probes of 10 s | holds of 60 s |
+|---|---|---|
+| First | 450: 42; 540: **90**, **76**; 493: **67**, 47; 516: **50**, 43 | 516: 36; 568: **57** |
+| Without | 540: 26; 648: 31; 778: **58**, **56**; 710: 42; 743: **42**, 34 | 743: **40**; 669: 21 |
+| Second | 540: **52**, 45; 648: **78**, **96**; 592: **65**, **75**; 565: 39 | 565: 43; 622: **71** |
+| Without | 540: 24; 648: 27; 778: **59**, **57**; 710: 32; 743: 40 | 743: **37**; 669: 31 |
+| Third | 540: **53**, 49; 648: **61**, **67**; 592: **78**, **68**; 565: **57**, **53** | 540: 36; 594: 37; 653: **63** |
+
+- **The median is 188,000 a node, against a target of 150,000, and an aim of 200,000.**
+- **With a bucket the rate is 0.85 of that without, where the target was 0.9.** The bucket's threads take 0.42 to 0.46 of a node's four cores. The two equal figures without it come from searches that take the same steps.
+- Without a bucket, hot topics keep 4 s. In the unverified run, hot reads were up to 7 s late in steps that missed. Nothing was lost, repeated, reordered or changed.
