@@ -86,6 +86,7 @@ A cell has the bad seconds; the stall in ms; and the quiet p99 of the median sec
 | Host | 0.8% | 0.2% | 0.3% | 0.0% |
 
 - After each kill and each zone's loss, in both builds, not every journal was in sync and home within the 22 s. So those counts of bad seconds are lower bounds, and the next step began during the return.
+- **These rolls had [the stop in turns](../decisions/a-stop-in-turns.md), which was then undone,** since it gave locked jobs to a second worker. There wasn't time to repeat them.
 - The node that had had half its CPU held 98% of a share 6 s later.
 - **The worst second of a storm of logins was worse than 0.3.0's in all three runs:** 140 to 272 ms, against 103.
 - Freezes and cuts were shorter than the 30 s of the targets. An empty disk, a long absence and `--thirty` weren't run.
