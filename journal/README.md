@@ -104,7 +104,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Replication and health
 
 - [a-gentle-return](decisions/a-gentle-return.md): what a bad second consists of, a floor that outruns all of a node's journals, and which loops stay
-- [a-stop-in-turns](decisions/a-stop-in-turns.md): a stopping node's tenants all logged in at once; its busy quiet journals now go over 2 s
+- [a-stop-in-turns](decisions/a-stop-in-turns.md): a stopping node's tenants all logged in at once; spreading its journals over 2 s gave locked jobs away, and was undone
 - [one-budget-for-background-work](decisions/one-budget-for-background-work.md): catching up, backlogs and uploads give way to one fixed aim, and each has a floor
 
 ### Restarts

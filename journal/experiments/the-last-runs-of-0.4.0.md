@@ -140,3 +140,17 @@ The other steps follow, but for each search's first. They are thousands a second
 - **The median is 188,000 a node, against a target of 150,000, and an aim of 200,000.**
 - **With a bucket the rate is 0.85 of that without, where the target was 0.9.** The bucket's threads take 0.42 to 0.46 of a node's four cores. The two equal figures without it come from searches that take the same steps.
 - Without a bucket, hot topics keep 4 s. In the unverified run, hot reads were up to 7 s late in steps that missed. Nothing was lost, repeated, reordered or changed.
+
+## An hour
+
+This one ran on six cores of a busy machine, with build `cbecb5a7`. [The results](../../docs/performance/results.md#an-hour-of-steady-load) have the command. Sampling began after five minutes.
+
+- One node's live heap, every five minutes, in MB: 108, 116, 124, 135, 138, 137, 141, 138, 139, 140, 140, 140. Each sample forced a full collection.
+- The three nodes' memory rose by 87, 160 and 126 MiB, in steps that had ended by the 35th minute. What the steps were wasn't traced. Open files stayed between 3,826 and 3,886, threads between 74 and 79, and data between 1,115 and 1,515 MiB.
+- **The generator ended with "could not read metadata within 30 s",** as one of [24 on separate machines](where-the-time-goes-on-separate-machines.md#thirty-nodes-for-five-minutes-and-rolled) had. No node logged a warning or a refusal.
+  It keeps an idle group's failure until the end, so its time is unknown. By reading, every group opens a new connection every five minutes to ask for metadata, all on one of the generator's threads, which allows 16 logins at once. A queue there is a guess.
+
+## A thousand new seeds
+
+Seeds 41000001 to 41001000 ran on `162cedd7`. Seed 41000795 failed, with "an idle cluster still flushes, replicates or changes its metadata". Cooled partitions went home 24, 44 and 84 s into the rest, as one that has often turned hot may.
+By reading, `RestPhase` excuses such moves but doesn't extend its limit for them. The check was left as it is.
