@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.quire</groupId>
   <artifactId>quire</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Quire</name>
   <description>A Kafka-protocol broker in which very many partitions share a few replicated journals.</description>

@@ -1,5 +1,5 @@
-# From a checkout:         bin/build && docker build -t quire:0.4.0 -f deploy/Dockerfile dist/quire
-# From a release archive:  docker build -t quire:0.4.0 -f deploy/Dockerfile .
+# From a checkout:         bin/build && docker build -t quire:0.5.0 -f deploy/Dockerfile dist/quire
+# From a release archive:  docker build -t quire:0.5.0 -f deploy/Dockerfile .
 FROM eclipse-temurin:25-jre
 # For `quire door run`.
 RUN apt-get update && apt-get install -y --no-install-recommends haproxy && rm -rf /var/lib/apt/lists/*

@@ -99,7 +99,7 @@ spec:
         - {name: viewer, secret: {secretName: quire-viewer, defaultMode: 0440}}
       containers:
         - name: quire
-          image: quire:0.4.0 # Built from the Dockerfile beside this file.
+          image: quire:0.5.0 # Built from the Dockerfile beside this file.
           envFrom: [{configMapRef: {name: quire-commands}}]
           env:
             - name: INDEX
@@ -174,7 +174,7 @@ spec:
         - {name: viewer, secret: {secretName: quire-viewer, defaultMode: 0440}}
       containers:
         - name: door
-          image: quire:0.4.0
+          image: quire:0.5.0
           args: [door, run, --dir=/var/lib/quire, "--listen=0.0.0.0:19000"]
           envFrom: [{configMapRef: {name: quire-commands}}]
           env:

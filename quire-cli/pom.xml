@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.quire</groupId>
     <artifactId>quire</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>quire-cli</artifactId>
   <description>The quire command, and the distribution.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.quire</groupId>
     <artifactId>quire</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>quire-core</artifactId>
   <description>Journals, their replication and storage, and the controller's decisions. No sockets, threads or clocks of its own.</description>

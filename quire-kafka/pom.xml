@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.quire</groupId>
     <artifactId>quire</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>quire-kafka</artifactId>
   <description>The Kafka protocol front end and consumer groups.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.quire</groupId>
     <artifactId>quire</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>quire-node</artifactId>
   <description>One node as a process: links to peers, the controller quorum, settings and HTTP.</description>

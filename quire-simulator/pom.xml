@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.quire</groupId>
     <artifactId>quire</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>quire-simulator</artifactId>
   <description>Runs the production core and front end over a simulated network, disk and clock.</description>

@@ -14,7 +14,7 @@ import quire.model.codec.ByteWriter;
 public record Build(String release, int oldest, int newest) {
     /** Raise {@code newest} with the first change of a format after a release. An older cluster comes to {@code oldest} by a full stop. */
     public static final Build THIS = new Build(
-            Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "unpackaged"), 2, 3);
+            Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "unpackaged"), 2, 4);
 
     /** Why it must not run under that version; empty if it may. */
     public Optional<String> refusal(int clusterVersion) {
