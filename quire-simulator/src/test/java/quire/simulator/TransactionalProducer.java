@@ -126,7 +126,7 @@ public final class TransactionalProducer {
         return write(partition, text, 1);
     }
 
-    CompletableFuture<Boolean> write(SimulatedPartition partition, String text, int records) {
+    public CompletableFuture<Boolean> write(SimulatedPartition partition, String text, int records) {
         ProducerSession writer = session;
         int sequence = sequences.merge(partition, records, Integer::sum) - records;
         var content = new Attempt.Content(text, records, writer.producerId(), sequence, writer.epoch(), transaction);

@@ -261,7 +261,9 @@ final class ActiveQueue {
             end();
             return;
         }
-        deliveries.bundleFailing(this::isShortOfRoom, led.nowMillis());
+        if (sqs == null || led.node.mayBundleForSqs()) {
+            deliveries.bundleFailing(this::isShortOfRoom, led.nowMillis());
+        }
         if (committed.hasParked()) {
             deliveries.parked().unparkIfLettersAreWanted(deliveries.settings());
             if (hasWorkers()) {

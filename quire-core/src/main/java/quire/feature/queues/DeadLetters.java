@@ -177,7 +177,11 @@ final class DeadLetters {
         long first = dying.getFirst().from();
         int bytes = READ_BYTES_PER_OFFSET
                 * Math.clamp(dying.getLast().to() - first, 1, MAX_READ_BYTES / READ_BYTES_PER_OFFSET);
-        return node.read(host, source, queue.route, first, bytes)
+        return node.read(source, queue.route, first, bytes)
+                .thenApply(batches -> {
+                    host.charge(queue.tenant, ReadCost.of(batches), 0);
+                    return batches;
+                })
                 .thenApply(this::beforeOpenTransactions)
                 .thenCompose(batches -> node.abortsAmong(batches, source, queue.route, first)
                         .thenCompose(

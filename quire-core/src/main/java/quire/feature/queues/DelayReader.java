@@ -9,6 +9,7 @@ import quire.feature.queues.delivery.DelaySweep;
 import quire.feature.queues.delivery.Deliveries;
 import quire.feature.queues.delivery.Timestamps;
 import quire.feature.queues.delivery.Window;
+import quire.feature.queues.state.OffsetMap;
 import quire.model.Ticks;
 import quire.model.WatchedFuture;
 import quire.model.entry.BatchBytes;
@@ -147,20 +148,19 @@ final class DelayReader {
         if (sweep.nextStep(window, wallMillis, nowMillis) instanceof DelaySweep.Step step) {
             isReading = true;
             (node.isInBucket(piece, step.offset()) ? node.bucketReads : node.sweeps)
-                    .add(
-                            queue.tenant,
-                            () -> node.read(host, topic, queue.route, step.offset(), READ_BYTES)
-                                    .thenCompose(batches ->
-                                            node.parse(host, () -> timestampsOf(host, batches, step.offset(), end)))
-                                    .whenComplete((timestamps, failure) -> {
-                                        problem = failure == null
-                                                ? ""
-                                                : "delayed messages can't be read: " + QueueNode.wordsFor(failure);
-                                        finish(host, step, timestamps);
-                                    }));
+                    .add(queue.tenant, () -> readFor(step, end, topic, host));
         } else if (!queue.deliveries.delays().isEmpty()) {
             queue.wakeIn(Math.clamp(sweep.restMillis(wallMillis), 0, MAX_REST_MILLIS));
         }
+    }
+
+    private CompletableFuture<?> readFor(DelaySweep.Step step, long end, Topic topic, QueueHost host) {
+        var read = node.read(topic, queue.route, step.offset(), READ_BYTES);
+        return read.thenCompose(batches -> node.parse(host, () -> timestampsOf(host, batches, step.offset(), end)))
+                .whenComplete((timestamps, failure) -> {
+                    problem = failure == null ? "" : "delayed messages can't be read: " + QueueNode.wordsFor(failure);
+                    finish(host, step, read.isCompletedExceptionally() ? List.of() : read.join(), timestamps);
+                });
     }
 
     /** Why the last read failed, or empty. */
@@ -180,18 +180,25 @@ final class DelayReader {
         return timestamps;
     }
 
-    private void finish(QueueHost host, DelaySweep.Step step, @Nullable Timestamps timestamps) {
+    private void finish(
+            QueueHost host, DelaySweep.Step step, List<BatchBytes> batches, @Nullable Timestamps timestamps) {
         isReading = false;
         if (queue.refresh() == null) {
             return;
         }
         long nowMillis = queue.led.nowMillis();
         long restMillis = FAILURE_REST_MILLIS;
+        var admitted = new OffsetMap<Boolean>();
         if (timestamps != null) {
             long room = Math.max(0, room());
-            sweep.take(step, timestamps, room, host.wallMillis(), nowMillis);
+            sweep.take(step, timestamps, room, host.wallMillis(), nowMillis)
+                    .forEach(range -> admitted.add(range.from(), range.to(), true));
             restMillis = room < WORTHWHILE_ROOM ? Ticks.MILLIS : 0;
         }
+        // Workers pay for the messages that it has admitted. If it paid too, it would take their whole quota while it
+        // reads ahead.
+        long paidLater = queue.hasWorkers() ? ReadCost.shareOf(batches, admitted) : 0;
+        host.charge(queue.tenant, ReadCost.of(batches) - paidLater, 0);
         restsUntilMillis = nowMillis + Math.max(restMillis, host.debtMillis(queue.tenant));
         queue.stir();
     }

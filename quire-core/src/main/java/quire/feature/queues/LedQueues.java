@@ -19,6 +19,7 @@ import quire.feature.queues.state.QueueState;
 import quire.feature.queues.state.Queues;
 import quire.model.PieceIds;
 import quire.model.entry.Payload;
+import quire.model.entry.SealedPiece;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
@@ -109,9 +110,14 @@ final class LedQueues {
 
     /** A delayed message's timestamp is its due time. So a queue needs no sweeps while no timestamp lies ahead. */
     private boolean mayHaveDelayedMessages(long pieceId, QueueState queue) {
-        return !(piece(pieceId) instanceof PieceView piece && node.host instanceof QueueHost host)
-                || piece.maxTimestamp() > host.wallMillis()
-                || queue.hasUnadmittedBefore(piece.startOffset());
+        if (!(piece(pieceId) instanceof PieceView piece && node.host instanceof QueueHost host)) {
+            return true;
+        }
+        long latest = piece.piece().history().stream()
+                .filter(earlier -> earlier.endOffset() > queue.nextOffset())
+                .mapToLong(SealedPiece::maxTimestamp)
+                .reduce(piece.maxTimestamp(), Math::max);
+        return queue.hasStretches() || latest > host.wallMillis();
     }
 
     QueueResult attach(QueueWorker worker, Route route) {

@@ -50,6 +50,11 @@ final class QueueNode {
         return context.cluster().versions().allows(3);
     }
 
+    /** A leader of an earlier release would never deliver an SQS queue's bundled messages. */
+    boolean mayBundleForSqs() {
+        return context.cluster().versions().allows(4);
+    }
+
     /** Of the queues in all its replicas. */
     long weight() {
         return context.parts(JournalQueues.class).stream()
@@ -71,17 +76,13 @@ final class QueueNode {
         return context.cluster().topology().leaderOf(journal);
     }
 
-    /** Reads at least one batch as Fetch does, at the tenant's cost. It completes on the engine, even if it fails. */
-    CompletableFuture<List<BatchBytes>> read(QueueHost frontEnd, Topic topic, Route route, long offset, int maxBytes) {
+    /** Reads at least one batch as Fetch does. It completes on the engine, even if it fails. The caller charges the tenant. */
+    CompletableFuture<List<BatchBytes>> read(Topic topic, Route route, long offset, int maxBytes) {
         return onEngine(context.partitions().read(topic, route, offset, maxBytes))
                 .thenApply(batches -> {
                     if (batches.isEmpty()) {
                         throw new StepFailedException("offset " + offset + " has just been removed");
                     }
-                    frontEnd.charge(
-                            topic.tenant(),
-                            batches.stream().mapToLong(BatchBytes::length).sum(),
-                            0);
                     return batches;
                 });
     }

@@ -179,9 +179,7 @@ final class SqsQueue {
     }
 
     private boolean lacksRoomForMore(PieceView piece) {
-        return queue.room() == 0
-                && (queue.deliveries.nextOffset() < queue.visibleEnd(piece)
-                        || !queue.deliveries.delays().isEmpty());
+        return queue.room() == 0 && visibility.hasMoreBefore(queue.visibleEnd(piece));
     }
 
     private void endRound(ReceiveRead read) {
@@ -192,12 +190,11 @@ final class SqsQueue {
         if (!read.hasFoundAnything()) {
             refuseWaiting(SqsResult.UNAVAILABLE);
         }
-        read.emptyOffsets.forEach((long offset) -> queue.deliveries.skip(offset, offset + 1));
+        read.gaps.forEach(gap -> queue.deliveries.skip(gap.from(), gap.to()));
         ArrayDeque<SqsHost.Stored> due = new ArrayDeque<>(read.messages.size());
         for (SqsHost.Stored message : read.messages) {
-            if (message.isDelayed() && message.timestamp() > read.wallMillis) {
-                visibility.postpone(message.offset(), message.timestamp() - read.wallMillis, nowMillis());
-            } else {
+            long delayMillis = message.isDelayed() ? Math.max(message.timestamp(), 0) - read.wallMillis : 0;
+            if (delayMillis <= 0 || !visibility.postpone(message.offset(), delayMillis, nowMillis())) {
                 due.add(message);
             }
         }

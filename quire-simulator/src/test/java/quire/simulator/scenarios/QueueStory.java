@@ -38,6 +38,7 @@ abstract class QueueStory {
     LongUnaryOperator timestampAt = _ -> 0;
     int reads;
     int debtMillis;
+    long chargedReadBytes;
 
     QueueStory() {
         startOn(SimulatedCluster.withNodes(4));
@@ -91,7 +92,9 @@ abstract class QueueStory {
         }
 
         @Override
-        public void charge(String tenant, long readBytes, long writtenBytes) {}
+        public void charge(String tenant, long readBytes, long writtenBytes) {
+            chargedReadBytes += readBytes;
+        }
 
         @Override
         public int debtMillis(String tenant) {

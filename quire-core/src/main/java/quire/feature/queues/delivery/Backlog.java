@@ -48,10 +48,14 @@ final class Backlog {
         waiting.remove(from, to);
     }
 
+    List<Range> removeReady(long nowMillis) {
+        return ready.remove(0, Long.MAX_VALUE).stream()
+                .map(run -> new Range(run.from(), run.to(), Fate.AVAILABLE, run.value(), nowMillis))
+                .toList();
+    }
+
     List<Range> removeAll(long nowMillis) {
-        List<Range> all = new ArrayList<>();
-        ready.remove(0, Long.MAX_VALUE)
-                .forEach(run -> all.add(new Range(run.from(), run.to(), Fate.AVAILABLE, run.value(), nowMillis)));
+        List<Range> all = new ArrayList<>(removeReady(nowMillis));
         waiting.remove(0, Long.MAX_VALUE)
                 .forEach(run -> all.add(new Range(
                         run.from(),

@@ -93,13 +93,17 @@ public final class DelaySweep {
                 .orElse(Long.MAX_VALUE);
     }
 
-    /** @param room how many messages may be admitted */
-    public void take(Step step, Timestamps read, long room, long wallMillis, long nowMillis) {
+    /**
+     * Returns the messages that it has admitted.
+     *
+     * @param room how many it may
+     */
+    public List<Range> take(Step step, Timestamps read, long room, long wallMillis, long nowMillis) {
         List<Stretch> stretches = new ArrayList<>(queue.delays().stretches());
         Stretch swept = step.stretch();
         int index = swept == null ? stretches.size() : stretches.indexOf(swept);
         if (index < 0 || (swept == null && step.offset() != queue.nextOffset())) {
-            return; // Retention has removed some of it meanwhile.
+            return List.of(); // Retention has removed some of it meanwhile.
         }
         if (index > 0) {
             // Messages are admitted behind another stretch, so it mustn't be joined over them.
@@ -131,6 +135,7 @@ public final class DelaySweep {
                 reached,
                 stretches.isEmpty() ? Delays.NONE : new Delays(horizon, List.copyOf(stretches)),
                 nowMillis);
+        return pass.admitted;
     }
 
     /** Sorts the delayed messages of one read into those that are admitted and those that are passed over. */

@@ -1,5 +1,6 @@
 package quire.feature.queues.delivery;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
@@ -40,14 +41,14 @@ public final class Deliveries {
     private final PendingChanges changes;
     final Backlog usual = new Backlog();
     private final Backlog suspects = new Backlog();
-    private final FailingMessages failing;
+    final FailingMessages failing;
     private final Locks locked = new Locks();
     private final DyingMessages dying;
     private final ParkedMessages parked;
     private QueueSettings settings;
     private long nextOffset;
     private Delays delays;
-    private boolean isTurnOfFailing;
+    boolean isTurnOfFailing;
 
     public Deliveries(QueueRow row, QueueSettings settings, long nowMillis) {
         this.changes = new PendingChanges(row);
@@ -62,6 +63,8 @@ public final class Deliveries {
             (bundle.isParked() ? parked.line : bundle.isDying() ? dying.line : failing.line).bundles.put(bundle);
         }
         failing.resumeTurns(row.unfinished());
+        // An SQS queue that is seldom asked is loaded for each receive, so chance takes the place of turns.
+        isTurnOfFailing = settings.isSqs() && HashCommon.murmurHash3(nowMillis) < 0;
     }
 
     public void configure(QueueSettings latest) {
@@ -139,13 +142,14 @@ public final class Deliveries {
     /** Puts the messages that keep failing into bundles, if they are many. */
     public void bundleFailing(BooleanSupplier isShortOfRoom, long nowMillis) {
         if (failing.backlog.count() >= BundleLine.STEP) {
-            failing.bundleIfMany(isShortOfRoom.getAsBoolean(), settings, nowMillis);
+            boolean isNearlyFull = settings.isSqs() && room() < MAX_UNFINISHED;
+            failing.bundleIfMany(isNearlyFull || isShortOfRoom.getAsBoolean(), settings, nowMillis);
         }
     }
 
     /** How many more messages {@link #MAX_UNFINISHED} allows. Those that may never finish don't count. */
     public long room() {
-        return (settings.isSqs() ? MAX_UNFINISHED_FOR_SQS : MAX_UNFINISHED)
+        return (settings.isSqs() ? MAX_UNFINISHED_FOR_SQS - failing.backlog.count() : MAX_UNFINISHED)
                 - usual.count()
                 - suspects.count()
                 - locked.count();
@@ -153,7 +157,7 @@ public final class Deliveries {
 
     /** Names the messages that keep failing, or is empty. */
     public String failures() {
-        return failing.describe(locked);
+        return settings.isSqs() ? "" : failing.describe(locked);
     }
 
     /** No lock runs out, and no wait ends, before this time. */
@@ -303,7 +307,7 @@ public final class Deliveries {
 
     private Backlog backlogAfter(int deliveries, boolean wasSilent) {
         if (settings.isSqs()) {
-            return usual;
+            return deliveries == 0 ? usual : failing.backlog;
         }
         if (wasSilent && settings.isLastAfter(deliveries)) {
             return suspects;
@@ -311,17 +315,22 @@ public final class Deliveries {
         return deliveries < QueueSettings.USUAL_DELIVERIES ? usual : failing.backlog;
     }
 
-    private void removeUnlocked(long from, long to) {
+    void removeUnlocked(long from, long to) {
         usual.remove(from, to);
         suspects.remove(from, to);
         failing.remove(from, to);
         dying.remove(from, to);
     }
 
-    /** Finishes those of the messages that are unfinished. None may be locked. */
-    void accept(long from, long to) {
-        removeUnlocked(from, to);
-        changes.add(Range.finished(from, to, Fate.ACCEPTED));
+    /** Finishes a message if it is unfinished. It must not be locked. */
+    void accept(long offset) {
+        long before = unfinishedCount();
+        removeUnlocked(offset, offset + 1);
+        if (unfinishedCount() == before) {
+            failing.unbundle(offset);
+            failing.remove(offset, offset + 1);
+        }
+        changes.add(Range.finished(offset, offset + 1, Fate.ACCEPTED));
     }
 
     /** A read has shown that the offsets hold no message. */

@@ -2,12 +2,17 @@ package quire.feature.queues.delivery;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.state.Bundle;
+import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.OffsetMap;
 import quire.feature.queues.state.Range;
 
-/** The messages that keep failing, and that no worker has. A few take turns by offset. Many go round: from the backlog into bundles, and from there to the front. */
+/**
+ * The messages that keep failing, and that no worker has. A few take turns by offset. Many go round: from the backlog into bundles, and from there to the front.
+ * In an SQS queue they are all that have been received, hidden or not, since no back-off makes way for others there.
+ */
 final class FailingMessages {
     final Backlog backlog = new Backlog();
     final BundleLine line;
@@ -33,7 +38,7 @@ final class FailingMessages {
         for (Range range : ready) {
             if (range.dueMillis() == 0 && front.count() + range.count() <= BundleLine.STEP) {
                 backlog.remove(range.from(), range.to());
-                front.add(range.from(), range.to(), range.deliveries());
+                addToFront(range);
             }
         }
     }
@@ -89,15 +94,38 @@ final class FailingMessages {
 
     /** It begins with the message whose turn it is. */
     OffsetMap.@Nullable Run<Integer> next(Window window, boolean mayOpenBundle) {
+        return inTurn(window, mayOpenBundle).findFirst().orElse(null);
+    }
+
+    /** The ready messages outside the bundles, in the order of their turns. */
+    Stream<OffsetMap.Run<Integer>> inTurn(Window window, boolean mayOpenBundle) {
         if (mayOpenBundle && front.isEmpty() && isLineDue()) {
-            line.takeFrom(line.bundles.firstDue(), BundleLine.STEP)
-                    .forEach(range -> front.add(range.from(), range.to(), range.deliveries()));
+            line.takeFrom(line.bundles.firstDue(), BundleLine.STEP).forEach(this::addToFront);
         }
-        if (front.firstWithin(window.from(), window.to()) instanceof OffsetMap.Run<Integer> first) {
-            return first;
+        long turn = Math.min(Math.max(window.from(), nextOffset), window.to());
+        return Stream.concat(
+                front.within(window.from(), window.to()),
+                Stream.concat(backlog.ready.within(turn, window.to()), backlog.ready.within(window.from(), turn)));
+    }
+
+    private void addToFront(Range range) {
+        front.add(range.from(), range.to(), range.deliveries());
+    }
+
+    /** The deliveries that a message outside the bundles has had, or null unless it is ready. */
+    @Nullable
+    Integer deliveriesIfReady(long offset) {
+        return front.get(offset) instanceof Integer deliveries ? deliveries : backlog.ready.get(offset);
+    }
+
+    /** Takes a message out of its bundle, if it is in one. */
+    void unbundle(long offset) {
+        List<Range> wanted = List.of(new Range(offset, offset + 1, Fate.AVAILABLE, 0, 0));
+        for (Bundle bundle : List.copyOf(line.bundles.all())) {
+            if (bundle.from() <= offset && offset < bundle.to()) {
+                line.takeFrom(bundle, wanted).forEach(this::addToFront);
+            }
         }
-        var next = backlog.ready.firstWithin(Math.max(window.from(), nextOffset), window.to());
-        return next != null ? next : backlog.ready.firstWithin(window.from(), window.to());
     }
 
     void take(long offset) {
@@ -111,10 +139,15 @@ final class FailingMessages {
         front.remove(from, to);
     }
 
+    /** A bundle has one due time, so SQS's messages join one only once their visibility timeouts have ended. */
     void bundleIfMany(boolean isShortOfRoom, QueueSettings settings, long millis) {
-        if (backlog.count() >= line.threshold(isShortOfRoom)) {
+        if (settings.isSqs()
+                ? isShortOfRoom && backlog.ready.count() >= BundleLine.STEP
+                : backlog.count() >= line.threshold(isShortOfRoom)) {
             nowMillis = millis;
-            line.addAll(backlog.removeAll(millis), range -> settings.magnitudeOfBackoffAfter(range.deliveries()));
+            line.addAll(
+                    settings.isSqs() ? backlog.removeReady(millis) : backlog.removeAll(millis),
+                    range -> settings.magnitudeOfBackoffAfter(range.deliveries()));
         }
     }
 }

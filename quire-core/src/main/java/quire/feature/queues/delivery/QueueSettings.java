@@ -10,7 +10,7 @@ import quire.model.metadata.GroupSettings;
  * @param maxDeliveries {@link #UNLIMITED} unless the group has set a limit or a dead-letter topic
  * @param deadLetterTopic empty if there is none
  * @param hasShortNames whether its dead letters name their topic and group without the tenant
- * @param isSqs whether the queue is served through {@link Visibility}, and so has no locks, suspects or bundles
+ * @param isSqs whether the queue is served through {@link Visibility}, and so has no locks or suspects
  */
 public record QueueSettings(
         int lockMillis,

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,15 @@ public final class OffsetMap<V> {
         return from < to && firstAfter(from) instanceof Run<V> run && run.from() < to
                 ? new Run<>(Math.max(from, run.from()), Math.min(to, run.to()), run.value())
                 : null;
+    }
+
+    /** The parts of all the runs that lie between two offsets. Each is looked up only when it is wanted. */
+    public Stream<Run<V>> within(long from, long to) {
+        return Stream.iterate(firstWithin(from, to), Objects::nonNull, run -> firstWithin(run.to(), to));
+    }
+
+    public @Nullable V get(long offset) {
+        return firstWithin(offset, offset + 1) instanceof Run<V> run ? run.value() : null;
     }
 
     public long firstOffsetOr(long otherwise) {

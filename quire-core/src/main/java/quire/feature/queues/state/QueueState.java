@@ -124,9 +124,13 @@ public final class QueueState {
         return to <= nextOffset;
     }
 
-    /** Whether it has passed over any delayed message, or has yet to examine some before an offset. */
-    public boolean hasUnadmittedBefore(long offset) {
-        return !delays.isEmpty() || nextOffset < offset;
+    public long nextOffset() {
+        return nextOffset;
+    }
+
+    /** Whether it has passed over any delayed message. */
+    public boolean hasStretches() {
+        return !delays.isEmpty();
     }
 
     /** Where {@link QueueEntry.CutSealedRow} should cut it. Empty if it is small enough. */
