@@ -49,6 +49,14 @@ public interface JournalPart {
     /** @param log null unless this node leads */
     default void tick(@Nullable ControlLog log) {}
 
+    /**
+     * Whether somebody waits for a journal time that lies after the last committed entry's. The leader then keeps that time from
+     * falling behind, since it is where the journal's clock starts again if all its replicas stop.
+     */
+    default boolean hasRunningWaits() {
+        return false;
+    }
+
     /** The metadata now routes a partition to this journal. */
     default void onRoutedHere(Route route) {}
 

@@ -20,6 +20,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.SqsAnswer;
+import quire.model.TimeOfDay;
 import quire.model.metadata.Topic;
 
 /**
@@ -62,7 +63,11 @@ final class MessageLayout {
 
     private MessageLayout() {}
 
-    static SimpleRecord recordOf(Content message, int delaySeconds) {
+    /** @param now if it is delayed, its delay begins at the latest of these times */
+    static SimpleRecord recordOf(Content message, int delaySeconds, TimeOfDay now) {
+        if (delaySeconds > 0 && !now.isCertain()) {
+            throw SqsError.SERVICE_UNAVAILABLE.because("The nodes' clocks disagree, so no delay can begin just now.");
+        }
         List<Header> headers = new ArrayList<>();
         if (delaySeconds > 0) {
             headers.add(new RecordHeader(DELAYED, new byte[0]));
@@ -77,7 +82,7 @@ final class MessageLayout {
                     ATTRIBUTE + attribute.name() + ":" + attribute.type(), Utils.toArray(attribute.value())));
         }
         return new SimpleRecord(
-                message.sentMillis + 1000L * delaySeconds,
+                delaySeconds > 0 ? now.latestMillis() + 1000L * delaySeconds : message.sentMillis,
                 null,
                 message.bodyBytes.duplicate(),
                 headers.toArray(Header[]::new));

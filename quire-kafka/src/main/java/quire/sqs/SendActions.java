@@ -11,8 +11,10 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import quire.feature.queues.QueueDesk;
 import quire.feature.queues.SqsDesk;
 import quire.kafka.FrontEndClock;
+import quire.model.TimeOfDay;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Topic;
 
@@ -44,7 +46,7 @@ record SendActions(QueueAccess queues, SqsDesk desk) {
         return () -> queues.with(call, name, AclOperation.WRITE, topic -> store(call, topic, entries));
     }
 
-    private static Outgoing read(Parameters entry, FrontEndClock clock) {
+    private Outgoing read(Parameters entry, FrontEndClock clock) {
         String body = entry.text("MessageBody");
         if (!MessageText.isLegal(body)) {
             throw SqsError.INVALID_MESSAGE_CONTENTS.because("A message's body " + MessageText.RULE);
@@ -62,7 +64,7 @@ record SendActions(QueueAccess queues, SqsDesk desk) {
                 RandomIds.next(clock.random()),
                 body,
                 ByteBuffer.wrap(body.getBytes(UTF_8)),
-                clock.wallMillis(),
+                timeOfDay(clock).earliestMillis(),
                 system.isEmpty() ? null : system.getFirst().text(),
                 attributes);
         Map<String, Object> result = new LinkedHashMap<>();
@@ -77,6 +79,10 @@ record SendActions(QueueAccess queues, SqsDesk desk) {
         int bytes = content.bodyBytes().remaining()
                 + attributes.stream().mapToInt(MessageAttribute::sizeBytes).sum();
         return new Outgoing(content, QueueAttribute.DELAY.in(entry, "DelaySeconds"), bytes, result);
+    }
+
+    private TimeOfDay timeOfDay(FrontEndClock clock) {
+        return queues.locator().broker().service(QueueDesk.class).timeOfDay(clock.wallMillis());
     }
 
     private static List<MessageAttribute> attributesIn(Parameters entry, String parameter) {
@@ -100,9 +106,10 @@ record SendActions(QueueAccess queues, SqsDesk desk) {
             }
             return message;
         });
+        TimeOfDay now = timeOfDay(call.loop().clock());
         List<SimpleRecord> records = entries.values().stream()
                 .map(message -> MessageLayout.recordOf(
-                        message.content, message.delaySeconds.orElse(QueueAttribute.DELAY.of(topic))))
+                        message.content, message.delaySeconds.orElse(QueueAttribute.DELAY.of(topic)), now))
                 .toList();
         if (records.isEmpty()) {
             return WatchedFuture.completedFuture(entries.toResult(Outgoing::result));

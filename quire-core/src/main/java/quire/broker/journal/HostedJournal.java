@@ -16,6 +16,7 @@ import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.protocol.CopyMessage;
 import quire.replication.ReplicationContext;
+import quire.spi.ControlLog;
 
 /** This node's replica of one journal: its role, and the features' parts, repair and copying that go on in any role. */
 public final class HostedJournal {
@@ -144,6 +145,9 @@ public final class HostedJournal {
             parts().onStateReplaced();
         }
         parts().tick(roles.leaderLog());
+        if (roles.leaderLog() instanceof ControlLog log) {
+            IdleTime.saveIfDue(journal, log);
+        }
         repair.tick();
         copySource.tick();
     }

@@ -101,6 +101,11 @@ public final class JournalParts implements JournalPart {
     }
 
     @Override
+    public boolean hasRunningWaits() {
+        return Arrays.stream(all).anyMatch(JournalPart::hasRunningWaits);
+    }
+
+    @Override
     public void onRoutedHere(Route route) {
         for (JournalPart part : all) {
             part.onRoutedHere(route);

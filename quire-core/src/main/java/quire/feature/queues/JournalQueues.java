@@ -78,6 +78,11 @@ final class JournalQueues implements JournalPart {
     }
 
     @Override
+    public boolean hasRunningWaits() {
+        return led != null && led.committed().hasRunningWaits();
+    }
+
+    @Override
     public void onRoutedAway(Route route, boolean isLeading) {
         if (led != null && route.offsetFloor() != 0) {
             // A jump may have passed over some numbers, and then no seal follows.

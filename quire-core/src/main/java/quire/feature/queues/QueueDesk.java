@@ -5,12 +5,18 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.model.OffsetGaps;
+import quire.model.TimeOfDay;
 import quire.spi.NodeService;
 
 /** What the front end may ask about queues. Any thread may call it, and one thread's calls keep their order. Results come on the engine thread. */
 public interface QueueDesk extends NodeService {
     /** Delayed messages and dead letters wait for this. */
     void attach(QueueHost host);
+
+    /** The time by which delays begin and end: that of most nodes, given this node's. */
+    default TimeOfDay timeOfDay(long ownMillis) {
+        return TimeOfDay.of(ownMillis);
+    }
 
     /** A worker has one claim at a time. */
     void claim(QueueWorker worker, Claim claim);

@@ -30,6 +30,7 @@ public interface QueueHost {
      */
     record Letters(@Nullable BatchBytes batch, List<Range> copied, long endOffset) {}
 
+    /** It errs early, so that no delay ends too soon. */
     long wallMillis();
 
     /** Runs the next two methods. The largest message keeps it busy for seconds. */

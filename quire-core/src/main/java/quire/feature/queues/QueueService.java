@@ -11,8 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.state.QueueStage;
 import quire.feature.queues.state.QueueState;
+import quire.feature.usage.UsageService;
 import quire.model.OffsetGaps;
 import quire.model.Ticks;
+import quire.model.TimeOfDay;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Route;
 import quire.spi.Inbox;
@@ -81,6 +83,11 @@ public final class QueueService implements QueueDesk {
     @Override
     public void attach(QueueHost host) {
         node.host = host;
+    }
+
+    @Override
+    public TimeOfDay timeOfDay(long ownMillis) {
+        return context.service(UsageService.class).timeOfDay(ownMillis);
     }
 
     @Override

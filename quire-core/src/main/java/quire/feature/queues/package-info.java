@@ -5,7 +5,7 @@
  * <p>The sub-package {@code state} is what every replica keeps, and {@code delivery} decides who gets which message. All of it
  * belongs to the engine thread unless a class says otherwise.
  */
-@UsesFeatures("moves")
+@UsesFeatures({"moves", "usage"})
 package quire.feature.queues;
 
 import quire.spi.UsesFeatures;

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quire.feature.usage.UsageEntry.Carried;
 import quire.model.PassBudget;
 import quire.model.Ticks;
+import quire.model.TimeOfDay;
 import quire.model.WatchedFuture;
 import quire.spi.Inbox;
 import quire.spi.JournalContext;
@@ -31,7 +32,7 @@ public final class UsageService implements NodeService {
     private final ReportSender sender;
     private Supplier<List<Charge>> meter = List::of;
     private @Nullable CarryOver carryOver;
-    private @Nullable Hourly hourly;
+    private volatile @Nullable Hourly hourly;
     private long tick;
 
     UsageService(NodeContext node) {
@@ -43,6 +44,11 @@ public final class UsageService implements NodeService {
     /** Until this is called, the node's journals start no new hour. */
     public void keepHoursWith(UsageHost host) {
         hourly = new Hourly(host, new ClusterClock(node, host::wallMillis), new UsageArchive(node, host));
+    }
+
+    /** Any thread may call it. Until {@link #keepHoursWith} has been called, it gives the time that it is given. */
+    public TimeOfDay timeOfDay(long ownMillis) {
+        return hourly instanceof Hourly kept ? kept.clock.read() : TimeOfDay.of(ownMillis);
     }
 
     void keepHours(HourKeeper keeper, Balances balances) {

@@ -41,6 +41,9 @@ public final class Queues implements JournalStateMachine {
         final NavigableMap<Long, Integer> dyingQueuesByPiece = new TreeMap<>();
         final NavigableMap<Long, Integer> parkingQueuesByPiece = new TreeMap<>();
         final NavigableSet<Long> piecesToCut = new TreeSet<>();
+        /** One stays until a search finds that it has no wait left. */
+        final NavigableSet<Long> piecesThatMayWait = new TreeSet<>();
+
         long weight;
         int queues;
 
@@ -52,6 +55,9 @@ public final class Queues implements JournalStateMachine {
             }
             weight += change;
             queues += sign;
+            if (sign > 0 && queue.weight() > QueueState.weightOf(queue.group(), 0, Delays.NONE, 0)) {
+                piecesThatMayWait.add(pieceId);
+            }
             if (queue.hasDying()) {
                 dyingQueuesByPiece.merge(pieceId, sign, Summary::sumUnlessZero);
             }
@@ -110,6 +116,24 @@ public final class Queues implements JournalStateMachine {
 
     public List<Long> piecesWithParked() {
         return List.copyOf(summary().parkingQueuesByPiece.keySet());
+    }
+
+    /** Whether any message of an open piece is due later than the journal's last entry. */
+    public boolean hasRunningWaits() {
+        NavigableSet<Long> candidates = summary().piecesThatMayWait;
+        while (!candidates.isEmpty()) {
+            long pieceId = candidates.getFirst();
+            if (!isSealed(pieceId) && of(pieceId).stream().map(QueueState::row).anyMatch(this::hasRunningWait)) {
+                return true;
+            }
+            candidates.removeFirst();
+        }
+        return false;
+    }
+
+    private boolean hasRunningWait(QueueRow row) {
+        return row.unfinished().stream().anyMatch(range -> range.dueMillis() > journal.timeMillis())
+                || row.bundles().stream().anyMatch(bundle -> bundle.dueMillis() > journal.timeMillis());
     }
 
     /** The sealed ones with a row that has a {@link QueueState#cutOffset}. */
@@ -277,6 +301,9 @@ public final class Queues implements JournalStateMachine {
     public void onDeleted(long pieceId, long nowMillis) {
         of(pieceId).forEach(queue -> replace(pieceId, queue, null));
         reconsiderCut(pieceId, false);
+        if (summary != null) {
+            summary.piecesThatMayWait.remove(pieceId);
+        }
     }
 
     @Override

@@ -40,8 +40,6 @@ final class ActiveCoordinator implements TransactionRules.Facts {
     private static final int WAIT_TICKS = 2 * Ticks.PER_SECOND;
     private static final int EXPIRY_TICKS = 10 * Ticks.PER_SECOND;
     private static final int MAX_UPKEEP_ENTRIES = 1000;
-    private static final long STAMP_MILLIS = 2000;
-    private static final long NO_SERIAL = -1;
 
     /** Alone, a request takes five at most. More means that others keep changing its row. */
     private static final int MAX_STEPS = 10;
@@ -202,7 +200,6 @@ final class ActiveCoordinator implements TransactionRules.Facts {
         }
         keepUp(table().overdueAt(journal.nowMillis()), TransactionRules::timeOut);
         abortVoidTransactions();
-        stampTime();
         keepUp(
                 sender.tick(table()).stream(),
                 row -> new CoordinatorEntry.Settle(
@@ -220,14 +217,6 @@ final class ActiveCoordinator implements TransactionRules.Facts {
         mayHaveVoidTransactions = mayHaveVoidTransactions && table().open().anyMatch(this::predatesLoss);
         if (mayHaveVoidTransactions) {
             keepUp(table().open().filter(this::predatesLoss), TransactionRules::timeOut);
-        }
-    }
-
-    /** If all replicas crash, the journal's time goes back to its last entry. So while timeouts run, one that does nothing follows. */
-    private void stampTime() {
-        if (journal.nowMillis() - journal.replica().state().timeMillis() >= STAMP_MILLIS
-                && journal.replica().end() == journal.replica().state().position()) {
-            keepUp(table().open().limit(1), row -> new CoordinatorEntry.Settle(row.transactionalId(), NO_SERIAL));
         }
     }
 

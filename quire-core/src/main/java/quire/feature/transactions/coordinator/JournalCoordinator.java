@@ -95,6 +95,11 @@ final class JournalCoordinator implements JournalPart {
     }
 
     @Override
+    public boolean hasRunningWaits() {
+        return active != null && active.openTransactions().findAny().isPresent();
+    }
+
+    @Override
     public void receive(Member from, JournalMessage message, @Nullable ControlLog ledLog) {
         if (message instanceof Enlist request) {
             var _ = enlist(request).thenAccept(reply -> node.network().send(from.node(), reply));

@@ -7,6 +7,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueHost;
 import quire.feature.queues.delivery.Timestamps;
 import quire.feature.queues.state.Range;
@@ -17,10 +18,11 @@ import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 
 /** Gives the core's queues Kafka's codec, the wall clock and the tenants' accounts. */
-record FrontEndQueueHost(Accounts accounts, Executor parser) implements QueueHost {
+record FrontEndQueueHost(QueueDesk desk, Accounts accounts, Executor parser) implements QueueHost {
     /** Its thread ends when it has nothing to do. */
-    FrontEndQueueHost(Accounts accounts) {
+    FrontEndQueueHost(QueueDesk desk, Accounts accounts) {
         this(
+                desk,
                 accounts,
                 new ThreadPoolExecutor(
                         0,
@@ -33,7 +35,7 @@ record FrontEndQueueHost(Accounts accounts, Executor parser) implements QueueHos
 
     @Override
     public long wallMillis() {
-        return System.currentTimeMillis();
+        return desk.timeOfDay(System.currentTimeMillis()).earliestMillis();
     }
 
     @Override
