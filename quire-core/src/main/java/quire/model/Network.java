@@ -16,6 +16,11 @@ public interface Network {
         return false;
     }
 
+    /** How much more may be sent to the node on that lane just now, well short of what its link would drop. It may be negative. */
+    default long spareBytes(int node, Message.Lane lane) {
+        return Long.MAX_VALUE;
+    }
+
     /** Whether this node sends clients much, and that has lately met a queue in the network. It may crowd these messages out. */
     default boolean areRepliesQueued() {
         return false;

@@ -1,6 +1,5 @@
 package quire.simulator;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -120,10 +119,7 @@ final class AfterLossWatch {
             var batch = new BatchBytes(bytes);
             if (!batch.isMarker() && !SimulatedFormat.isCleaned(bytes)) {
                 Attempt attempt = cluster.invariants.attempts().get(Attempt.numberIn(bytes));
-                byte[] sent = attempt.toBatch();
-                if (attempt.partition != partition
-                        || attempt.wasRefusedForGood()
-                        || !Arrays.equals(sent, 16, sent.length, bytes, 16, bytes.length)) {
+                if (attempt.partition != partition || attempt.wasRefusedForGood() || !attempt.isCopiedIn(bytes)) {
                     throw world.violation(
                             "offset %d of %s has %s, changed or refused", batch.baseOffset(), partition, attempt);
                 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +71,14 @@ public final class Attempt {
     /** Whether it goes through a front end, which takes only {@link KafkaBatches}. */
     boolean isOverTheWire;
 
-    /** Whether its node may send the very same batch again, as it does for SQS's clients. */
-    boolean mayBeRepeated;
+    /** Whether an SQS client sent it. */
+    boolean isSqsSend;
+
+    /** Whether its SQS client was told that it isn't stored. */
+    boolean isRefused;
+
+    /** Whether its node may give it a producer id. */
+    boolean isNumberedByItsNode;
 
     boolean committed;
 
@@ -113,6 +120,16 @@ public final class Attempt {
                 .array();
     }
 
+    /** Whether a stored batch differs from it only in what nodes stamp on it. */
+    boolean isCopiedIn(byte[] bytes) {
+        byte[] sent = toBatch();
+        var stored = new BatchBytes(bytes);
+        if (isNumberedByItsNode && stored.producerId() >= 0) {
+            new BatchBytes(sent).beginProducerEpoch(stored.producerId(), stored.producerEpoch());
+        }
+        return Arrays.equals(sent, 16, sent.length, bytes, 16, bytes.length);
+    }
+
     static int numberIn(byte[] batch) {
         return KafkaBatches.numberAndTextIn(batch).getInt();
     }
@@ -143,11 +160,12 @@ public final class Attempt {
 
     /** Whether the answer promised that nothing was appended. */
     boolean wasRefusedForGood() {
-        return result != null
-                && switch (result.outcome()) {
-                    case OK, ALREADY_STORED, NOT_LEADER, TIMED_OUT -> false;
-                    default -> true;
-                };
+        return isRefused
+                || (result != null
+                        && switch (result.outcome()) {
+                            case OK, ALREADY_STORED, NOT_LEADER, TIMED_OUT -> false;
+                            default -> true;
+                        });
     }
 
     /** Runs the cluster until there is an answer. */

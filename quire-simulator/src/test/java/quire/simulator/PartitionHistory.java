@@ -109,12 +109,11 @@ final class PartitionHistory {
     }
 
     void onBatch(Attempt attempt, byte[] bytes) {
-        if ((attempt.committed && !attempt.mayBeRepeated) || attempt.wasRefusedForGood()) {
+        if (attempt.committed || attempt.wasRefusedForGood()) {
             throw world.violation("%s was committed twice, or though answered with %s", attempt, attempt.result);
         }
         attempt.committed = true;
-        byte[] sent = attempt.toBatch();
-        if (attempt.partition != partition || !Arrays.equals(sent, 16, sent.length, bytes, 16, bytes.length)) {
+        if (attempt.partition != partition || !attempt.isCopiedIn(bytes)) {
             throw world.violation("%s was changed on its way into %s", attempt, partition);
         }
         if (attempt.content.transaction() instanceof SimulatedTransaction transaction) {
@@ -173,9 +172,9 @@ final class PartitionHistory {
         for (int i = 0; i < words.size(); i += 3) {
             long sequences = words.get(i);
             if (!(batches.get(words.get(i + 1)) instanceof Batch batch)
-                    || batch.attempt().content.producerId() != row.id()
-                    || batch.attempt().content.producerEpoch() != row.epoch()
-                    || batch.attempt().content.sequence() != (int) (sequences >>> 32)
+                    || new BatchBytes(batch.bytes()).producerId() != row.id()
+                    || new BatchBytes(batch.bytes()).producerEpoch() != row.epoch()
+                    || new BatchBytes(batch.bytes()).baseSequence() != (int) (sequences >>> 32)
                     || batch.attempt().content.records() != (int) sequences
                     || !hasFingerprint(batch, words.get(i + 2))) {
                 throw world.violation("%s archived a batch that it never committed: %s", partition, row);

@@ -26,6 +26,9 @@ public final class SimulatedNetwork {
 
     private static final long STANDING_MICROS = 100 * World.MILLI;
 
+    /** A real link drops a message while so much waits. */
+    private static final long MAX_WAITING_BYTES = 32 << 20;
+
     /** A message on its way. */
     public record Envelope(int from, int to, Message message) {}
 
@@ -163,6 +166,15 @@ public final class SimulatedNetwork {
                         .anyMatch(lane -> lastArrival[link(from, to, lane)] > world.now() + STANDING_MICROS);
     }
 
+    long spareBytes(int from, int to, Message.Lane lane) {
+        return MAX_WAITING_BYTES / 2 - waitingBytes(from, to, lane);
+    }
+
+    private long waitingBytes(int from, int to, Message.Lane lane) {
+        long micros = Math.max(0, lastArrival[link(from, to, lane)] - world.now());
+        return from == to ? 0 : (long) ((double) micros * bytesPerSecond[from][to] / World.SECOND);
+    }
+
     /** No large packet gets to the node or from it. What follows one on its connection is lost too. */
     public void loseLargeMessages(SimulatedNode node, boolean loses) {
         world.note(() -> "FAULT " + node + (loses ? " loses" : " no longer loses") + " large messages");
@@ -180,7 +192,7 @@ public final class SimulatedNetwork {
     }
 
     /** The shares of messages that are lost, sent twice, and held up so that others overtake them. */
-    void setWeather(double newLoss, double newDuplication, double newStraggling) {
+    public void setWeather(double newLoss, double newDuplication, double newStraggling) {
         world.note(() ->
                 "FAULT loss %.2f, duplication %.2f, straggling %.2f".formatted(newLoss, newDuplication, newStraggling));
         loss = newLoss;
@@ -269,7 +281,7 @@ public final class SimulatedNetwork {
         if (cut[from][to] || deadLanes[link] || (from != to && loss > 0 && random.chance(loss))) {
             return;
         }
-        if (isBlocked(from, to, link, bytes.length)) {
+        if (isBlocked(from, to, link, bytes.length) || waitingBytes(from, to, lane) >= MAX_WAITING_BYTES) {
             return;
         }
         Runnable arrival = () -> arrive(sender, to, bytes);

@@ -359,8 +359,9 @@ public final class SimulatedPartition {
 
     /** For a node to append by itself. */
     public BatchBytes batchWrittenBy(SimulatedNode node, String text) {
-        return new BatchBytes(attemptVia(requireNonNull(node.process()), Attempt.Content.plain(text))
-                .toBatch());
+        Attempt attempt = attemptVia(requireNonNull(node.process()), Attempt.Content.plain(text));
+        attempt.isNumberedByItsNode = true;
+        return new BatchBytes(attempt.toBatch());
     }
 
     private Attempt attempt(SimulatedNode node, Attempt.Content content, boolean isKafkajs) {

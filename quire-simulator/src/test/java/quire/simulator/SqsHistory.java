@@ -98,6 +98,11 @@ final class SqsHistory {
                 result != SqsResult.OK || attempt.committed,
                 partition.history.nextOffset(),
                 "was confirmed, but isn't committed");
+        attempt.isRefused = result == SqsResult.OVER_QUOTA || result == SqsResult.DENIED;
+        require(
+                !attempt.isRefused || !attempt.committed,
+                partition.history.nextOffset(),
+                "was refused, but is committed");
     }
 
     /** @param askedAt a reply may be slow, so only what was confirmed before its request counts against it */
@@ -222,7 +227,7 @@ final class SqsHistory {
     /** Only the queue's own sends, which are never part of a transaction, must. */
     private boolean hasEnded(long offset) {
         Job job = job(offset);
-        return !partition.history.attemptAt(offset).mayBeRepeated
+        return !partition.history.attemptAt(offset).isSqsSend
                 || job.mayBeDeleted
                 || job.deadLetters.stream()
                         .anyMatch(letters -> letters.committed || !letters.partition.keepsPromises());

@@ -137,7 +137,8 @@ final class SqsWorkload implements Workload {
                 via,
                 new Attempt.Content(isDelayed ? SimulatedSqsHost.DELAYED : "job", random.nextInt(1, 4), -1, -1),
                 world.now() + (isDelayed ? random.between(World.SECOND, 8 * World.SECOND) : 0));
-        attempt.mayBeRepeated = true;
+        attempt.isSqsSend = true;
+        attempt.isNumberedByItsNode = true;
         var _ = desk.send(queue.partition.topic(), attempt.toBatch(), () -> SqsResult.OK)
                 .thenAccept(answer -> queue.onSent(attempt, answer.result()));
     }

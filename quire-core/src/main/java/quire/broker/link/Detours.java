@@ -94,6 +94,11 @@ public final class Detours implements Network, NodeService {
     }
 
     @Override
+    public long spareBytes(int node, Message.Lane lane) {
+        return network.spareBytes(ways.get(node) instanceof Way way ? way.firstHop : node, lane);
+    }
+
+    @Override
     public boolean areRepliesQueued() {
         return network.areRepliesQueued();
     }

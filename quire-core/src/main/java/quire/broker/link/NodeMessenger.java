@@ -69,6 +69,11 @@ public final class NodeMessenger implements ReplicationContext {
     }
 
     @Override
+    public long spareBytes(int node, Message.Lane lane) {
+        return network.spareBytes(node, lane);
+    }
+
+    @Override
     public RejoinPace rejoinPaceOf(int follower) {
         return rejoinPaces.computeIfAbsent(follower, _ -> new RejoinPace());
     }

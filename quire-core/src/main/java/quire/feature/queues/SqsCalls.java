@@ -1,100 +1,87 @@
 package quire.feature.queues;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import quire.model.Ticks;
+import quire.model.entry.BatchBytes;
 import quire.model.metadata.JournalRow;
+import quire.model.metadata.Member;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
+import quire.spi.LinkRoom;
 import quire.spi.NodeContext;
-import quire.spi.PeerCalls;
 
-/** Takes this node's SQS requests to their queues' leaders, and tries again after a refusal, a change of leader or a long silence. */
+/** Takes this node's SQS requests to their queues' leaders. Each is an {@link SqsOperation}, and this has what they share. */
 final class SqsCalls {
-    private static final int HOLD_TICKS = Ticks.ofMillis(10_000);
-
-    /** Longer than a leader takes to refuse what it can't commit. */
-    private static final int SILENCE_TICKS = Ticks.ofMillis(4000);
-
-    /** A leader that hands over answers all that it has, and asking its successor before those answers came would store messages twice. */
-    private static final int HANDOVER_TICKS = 3;
-
-    private static final PeerCalls.Patience PATIENCE = new PeerCalls.Patience(HOLD_TICKS, 1);
-
-    /** Of what one tenant may have on its way to or from one leader. So many bytes of a send or a reply weigh 1. */
-    private static final int WINDOW_WEIGHT = 64;
-
-    private static final int BYTES_PER_WEIGHT = 64 << 10;
-
-    /** @param isHarmfulIfLate whether a try could undo a later request, if it arrived after another try had been confirmed */
-    record Kind(boolean isHarmfulIfLate, boolean isSend, int weight) {
-        static final Kind HARMLESS_IF_LATE = new Kind(false, false, 0);
-        static final Kind HARMFUL_IF_LATE = new Kind(true, false, 0);
-        static final Kind RECEIVING = new Kind(false, false, 1);
-
-        static Kind sending(int bytes) {
-            return new Kind(false, true, bytes > SqsMessage.SMALL_BYTES ? weightOf(bytes) : 0);
-        }
-    }
+    /** For the requests that no client waits for. */
+    static final SqsDesk.Client THIS_NODE = () -> SqsResult.OK;
 
     /** @param epoch the partition's, as clients see it */
-    record Leader(int node, int epoch) {
-        static final Leader OF_DELETED_TOPIC = new Leader(JournalRow.NOBODY, -1);
-    }
+    record Leader(Member member, int epoch) {
+        private static final Member NOBODY = Member.placeholder(JournalRow.NOBODY);
+        static final Leader OF_DELETED_TOPIC = new Leader(NOBODY, -1);
 
-    private record Path(String tenant, int node, boolean isSend) {}
-
-    private static final class CallWindow {
-        final ArrayDeque<Operation> line = new ArrayDeque<>(0);
-        int weight;
-
-        /** What a receive is expected to bring. It starts at the most, and follows the replies, up at once and down by halves. */
-        int replyWeight = weightOf(1 << 20);
-
-        void noteReply(SqsAnswer answer) {
-            replyWeight = Math.max(weightOf(answer.sizeBytes()), Math.ceilDiv(replyWeight, 2));
+        int node() {
+            return member.node();
         }
     }
 
-    private final NodeContext node;
-    private final Map<Path, CallWindow> windows = new HashMap<>();
-    private List<Operation> resting = new ArrayList<>();
+    final NodeContext node;
+    final LinkRoom links;
+    final CallWindows windows = new CallWindows();
+    final OpenReceives receives = new OpenReceives(this);
+    private final BatchNumbers numbers;
+
+    /** In the order of their deadlines. */
+    private final SequencedSet<SqsOperation> open = new LinkedHashSet<>();
+
+    private Map<Long, List<SqsOperation>> restingByPartition = new LinkedHashMap<>();
     private long tick;
 
-    SqsCalls(NodeContext node) {
+    SqsCalls(NodeContext node, LinkRoom links, BatchNumbers numbers) {
         this.node = node;
+        this.links = links;
+        this.numbers = numbers;
     }
 
-    private static int weightOf(int bytes) {
-        return Math.ceilDiv(bytes, BYTES_PER_WEIGHT);
+    void begin(Topic topic, SqsDesk.Client client, SqsOperation.Order order, Consumer<SqsAnswer> done) {
+        var operation = new SqsOperation(this, topic, client, order, done);
+        open.add(operation);
+        operation.tryNow();
     }
 
-    void begin(
-            Topic topic,
-            SqsDesk.Client client,
-            Kind kind,
-            Function<SqsMessage.Envelope, SqsMessage> request,
-            Consumer<SqsAnswer> done) {
-        new Operation(topic, client, kind, request, done).tryNow();
+    void send(Topic topic, SqsDesk.Client client, byte[] batch, Consumer<SqsAnswer> done) {
+        long partitionId = topic.partitionId(0);
+        var _ = numbers.take(topic.tenant(), partitionId).thenAccept(taken -> {
+            if (taken.isEmpty()) {
+                done.accept(SqsAnswer.of(SqsResult.UNAVAILABLE));
+                return;
+            }
+            taken.get().stamp(new BatchBytes(batch));
+            var order = new SqsOperation.Order(
+                    SqsOperation.Kind.REPEATABLE, batch.length, to -> new SqsMessage.Send(to, batch));
+            begin(topic, client, order, answer -> {
+                if (answer.result() == SqsResult.OK) {
+                    numbers.onStored(partitionId, taken.get());
+                }
+                done.accept(answer);
+            });
+        });
     }
 
-    /** It is sent only once, and its reply is ignored. If it is lost, the messages come again when their time has run out. */
+    /** If its leader fails just then, the messages may come again only when their time has run out. */
     void giveBack(Topic topic, List<SqsAnswer.Delivery> deliveries) {
-        Leader leader = leaderOf(topic);
-        if (!deliveries.isEmpty() && leader.node != JournalRow.NOBODY) {
+        if (!deliveries.isEmpty()) {
             List<Settlement> settlements = deliveries.stream()
                     .map(each -> new Settlement(each.offset(), each.number(), Settlement.GIVE_BACK))
                     .toList();
-            node.network()
-                    .send(
-                            leader.node,
-                            new SqsMessage.Settle(envelope(node.calls().nextId(), topic, leader), settlements));
+            var order =
+                    new SqsOperation.Order(SqsOperation.Kind.GIVE_BACK, to -> new SqsMessage.Settle(to, settlements));
+            begin(topic, THIS_NODE, order, _ -> {});
         }
     }
 
@@ -103,169 +90,52 @@ final class SqsCalls {
             return Leader.OF_DELETED_TOPIC;
         }
         JournalRow row = node.cluster().topology().journal(route.journal());
-        return new Leader(row.leader(), route.clientEpoch(row.epoch()));
+        return new Leader(
+                row.hasLeader() && row.memberOn(row.leader()) instanceof Member member ? member : Leader.NOBODY,
+                route.clientEpoch(row.epoch()));
     }
 
-    private SqsMessage.Envelope envelope(long id, Topic topic, Leader leader) {
-        return new SqsMessage.Envelope(
-                id, topic.partitionId(0), leader.epoch, node.cluster().version());
+    long currentTick() {
+        return tick;
+    }
+
+    /** Until the next tick at most. */
+    void rest(SqsOperation operation, Topic topic) {
+        restingByPartition
+                .computeIfAbsent(topic.partitionId(0), _ -> new ArrayList<>())
+                .add(operation);
+    }
+
+    void onFinished(SqsOperation operation) {
+        open.remove(operation);
     }
 
     void tick() {
         tick++;
+        if (!open.isEmpty() && open.getFirst().isOverdue()) {
+            open.stream().takeWhile(SqsOperation::isOverdue).toList().forEach(SqsOperation::endUnlessTrying);
+        }
         retryResting();
+        receives.tick();
     }
 
     /** Most refusals are for metadata that this node has yet to get. */
     void retryResting() {
-        if (!resting.isEmpty()) {
-            List<Operation> due = resting;
-            resting = new ArrayList<>();
-            due.forEach(Operation::tryNow);
+        if (!restingByPartition.isEmpty()) {
+            Map<Long, List<SqsOperation>> due = restingByPartition;
+            restingByPartition = new LinkedHashMap<>();
+            due.values().forEach(operations -> operations.forEach(SqsOperation::tryNow));
         }
     }
 
-    private final class Operation {
-        final Topic topic;
-        final Kind kind;
-        final Function<SqsMessage.Envelope, SqsMessage> request;
-        private final SqsDesk.Client client;
-        private final Consumer<SqsAnswer> done;
-        private final long deadlineTick = tick + HOLD_TICKS;
-        private SqsResult lastRefusal = SqsResult.UNAVAILABLE;
-        boolean isDone;
-
-        Operation(
-                Topic topic,
-                SqsDesk.Client client,
-                Kind kind,
-                Function<SqsMessage.Envelope, SqsMessage> request,
-                Consumer<SqsAnswer> done) {
-            this.topic = topic;
-            this.client = client;
-            this.kind = kind;
-            this.request = request;
-            this.done = done;
-        }
-
-        void tryNow() {
-            if (isDone) {
-                return;
-            }
-            Leader leader = leaderOf(topic);
-            SqsResult admission = client.admit();
-            if (tick >= deadlineTick) {
-                finish(SqsAnswer.of(lastRefusal));
-            } else if (admission != SqsResult.OK) {
-                take(SqsAnswer.of(admission));
-            } else if (leader.equals(Leader.OF_DELETED_TOPIC)) {
-                finish(SqsAnswer.of(SqsResult.NO_QUEUE));
-            } else if (leader.node == JournalRow.NOBODY
-                    || !node.cluster().versions().allows(SqsMessage.FIRST_VERSION)) {
-                take(SqsAnswer.of(SqsResult.UNAVAILABLE));
-            } else if (kind.weight == 0) {
-                new Attempt(this, leader, null, 0).send();
-            } else {
-                var path = new Path(topic.tenant(), leader.node, kind.isSend);
-                CallWindow window = windows.computeIfAbsent(path, _ -> new CallWindow());
-                if (window.weight < WINDOW_WEIGHT) {
-                    int weight = kind.isSend ? kind.weight : window.replyWeight;
-                    window.weight += weight;
-                    new Attempt(this, leader, path, weight).send();
-                } else {
-                    window.line.add(this);
-                }
-            }
-        }
-
-        void take(SqsAnswer answer) {
-            if (answer.result().isWorthRetrying()) {
-                lastRefusal = answer.result();
-                resting.add(this);
-            } else {
-                finish(answer);
-            }
-        }
-
-        void finish(SqsAnswer answer) {
-            if (!isDone) {
-                isDone = true;
-                done.accept(answer);
-            }
+    void retryResting(Topic topic) {
+        if (restingByPartition.remove(topic.partitionId(0)) instanceof List<SqsOperation> due) {
+            due.forEach(SqsOperation::tryNow);
         }
     }
 
-    /** One that has been given up stays open, so that messages which it brings after all aren't left hidden. */
-    private final class Attempt implements PeerCalls.Caller<SqsMessage.Reply> {
-        private final Operation operation;
-        private final Leader leader;
-        private final @Nullable Path path;
-        private final int weight;
-        private final long sentTick = tick;
-        private final long sentVersion = node.cluster().version();
-        private int ticksSinceHandover;
-        private boolean isAwaited = true;
-
-        Attempt(Operation operation, Leader leader, @Nullable Path path, int weight) {
-            this.weight = weight;
-            this.operation = operation;
-            this.leader = leader;
-            this.path = path;
-        }
-
-        void send() {
-            long id = node.calls().open(SqsMessage.Reply.class, PATIENCE, this).id();
-            node.network().send(leader.node, operation.request.apply(envelope(id, operation.topic, leader)));
-        }
-
-        @Override
-        public void onReply(PeerCalls.Call call, int from, SqsMessage.Reply reply) {
-            call.end();
-            SqsAnswer answer = reply.answer();
-            boolean isOfUse = isAwaited || (answer.result() == SqsResult.OK && !operation.kind.isHarmfulIfLate);
-            if (path != null && windows.get(path) instanceof CallWindow window) {
-                window.noteReply(answer);
-            }
-            stopAwaiting();
-            if (!isOfUse || operation.isDone) {
-                giveBack(operation.topic, answer.deliveries());
-            } else if (answer.result() == SqsResult.UNAVAILABLE
-                    && node.cluster().version() != sentVersion) {
-                operation.tryNow();
-            } else {
-                operation.take(answer);
-            }
-        }
-
-        @Override
-        public void onRepeat(PeerCalls.Call call) {
-            if (!isAwaited) {
-                return;
-            }
-            Leader now = leaderOf(operation.topic);
-            if ((now.node != leader.node && ++ticksSinceHandover >= HANDOVER_TICKS)
-                    || tick - sentTick >= SILENCE_TICKS) {
-                stopAwaiting();
-                // Only the end of its epoch makes sure that it can't arrive after the next try.
-                if (operation.kind.isHarmfulIfLate && now.epoch == leader.epoch) {
-                    operation.finish(SqsAnswer.of(SqsResult.UNAVAILABLE));
-                } else {
-                    operation.tryNow();
-                }
-            }
-        }
-
-        private void stopAwaiting() {
-            if (isAwaited && path != null && windows.get(path) instanceof CallWindow window) {
-                window.weight -= weight;
-                while (window.weight < WINDOW_WEIGHT && !window.line.isEmpty()) {
-                    window.line.remove().tryNow();
-                }
-                if (window.weight == 0) {
-                    windows.remove(path);
-                }
-            }
-            isAwaited = false;
-        }
+    /** Whether no request is under way, and so no message is hidden that this node would still give back. */
+    boolean isIdle() {
+        return open.isEmpty() && receives.isEmpty();
     }
 }

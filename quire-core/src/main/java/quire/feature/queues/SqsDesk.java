@@ -32,7 +32,7 @@ public interface SqsDesk extends NodeService {
 
     void attach(SqsHost host);
 
-    /** A failover may store the batch twice. */
+    /** Takes the array over. The batch is stored once at most, whatever the answer. */
     CompletableFuture<SqsAnswer> send(Topic topic, byte[] batch, Client client);
 
     /** Its messages are hidden, under any leader, before it answers. */

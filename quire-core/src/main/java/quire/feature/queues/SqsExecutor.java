@@ -1,100 +1,143 @@
 package quire.feature.queues;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import quire.feature.queues.state.QueueEntry;
 import quire.feature.queues.state.QueueState;
+import quire.model.Outcome;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Member;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
+import quire.spi.LinkRoom;
 
 /** Carries out the requests that nodes send to the leader of an SQS queue. A queue's row is started when it is first needed. */
 final class SqsExecutor {
     private static final long FIRST_TICKET = 1;
     private static final long COUNTING_MILLIS = 1000;
 
+    private record CallId(Member from, long id) {}
+
     private final QueueNode node;
+    private final LinkRoom links;
+    private final Wakes wakes;
+    private final RightsVersions rights;
     private final RecentCalls recent = new RecentCalls();
-    private long tenantsRevision = -1;
 
-    /**
-     * The version of the metadata that last changed a login or a right. A revocation is confirmed once the leaders have it, so they
-     * take no request that was checked by an older one.
-     */
-    private long rightsVersion;
+    /** The receives that may be withdrawn, until their answers. */
+    private final Map<CallId, ServedCall> inHand = new HashMap<>();
 
-    SqsExecutor(QueueNode node) {
+    SqsExecutor(QueueNode node, LinkRoom links) {
         this.node = node;
+        this.links = links;
+        this.wakes = new Wakes(node);
+        this.rights = new RightsVersions(node.context.cluster());
     }
 
     void onMetadata() {
-        long version = node.context.cluster().version();
-        if (tenantsRevision != node.catalog().tenants().version() || version < rightsVersion) {
-            tenantsRevision = node.catalog().tenants().version();
-            rightsVersion = version;
-        }
+        rights.onMetadata();
+    }
+
+    void tenantChanged(String tenant) {
+        rights.tenantChanged(tenant);
+    }
+
+    void tick() {
+        wakes.tick();
     }
 
     void receive(Member from, SqsMessage.Request request) {
         SqsMessage.Envelope envelope = request.envelope();
-        RecentCalls.Verdict verdict = recent.note(from, envelope.id());
-        if (verdict == RecentCalls.Verdict.REPEAT) {
+        var id = new CallId(from, envelope.id());
+        if (inHand.containsKey(id)) {
             return;
         }
-        Consumer<SqsAnswer> reply =
-                answer -> node.context.network().send(from.node(), new SqsMessage.Reply(envelope.id(), answer));
-        // Large sends are overtaken all the time, and a repeated one only duplicates messages.
-        if (verdict == RecentCalls.Verdict.TOO_OLD && !(request instanceof SqsMessage.Send)) {
-            reply.accept(SqsAnswer.of(SqsResult.UNAVAILABLE));
-        } else {
-            execute(from.node(), request, reply, true);
+        RecentCalls.Verdict verdict = recent.note(from, envelope.id());
+        // Large sends are overtaken all the time, and their numbers tell their repeats.
+        if (verdict == RecentCalls.Verdict.NEW
+                || (verdict == RecentCalls.Verdict.TOO_OLD && request instanceof SqsMessage.Send)) {
+            var call = new ServedCall(from.node(), envelope, links, (served, answer) -> reply(id, served, answer));
+            if (envelope.isWithdrawable()) {
+                inHand.put(id, call);
+            }
+            execute(from, request, call, true);
+        } else if (verdict == RecentCalls.Verdict.TOO_OLD || envelope.isWithdrawable()) {
+            // It follows any earlier reply on that reply's lane, so it arrives first only if that one is lost.
+            boolean followsLarge = envelope.isWithdrawable() && verdict != RecentCalls.Verdict.REPEAT;
+            send(from, new SqsMessage.Reply(envelope.id(), SqsAnswer.of(SqsResult.UNAVAILABLE), 0, followsLarge));
         }
     }
 
-    private void execute(int from, SqsMessage.Request request, Consumer<SqsAnswer> reply, boolean mayStartRow) {
+    private void reply(CallId id, ServedCall call, SqsAnswer answer) {
+        inHand.remove(id);
+        if (answer.sizeBytes() > SqsMessage.SMALL_BYTES) {
+            recent.noteLargeReply(id.from, id.id);
+        }
+        boolean isRefused = answer.result() == SqsResult.UNAVAILABLE && !call.mayHaveEffect() && knowsWithdrawals();
+        send(
+                id.from,
+                new SqsMessage.Reply(
+                        id.id, answer, isRefused ? node.context.config().self().incarnation() : 0, false));
+    }
+
+    private void send(Member to, SqsMessage.Reply reply) {
+        node.context.network().send(to.node(), reply);
+    }
+
+    private boolean knowsWithdrawals() {
+        return node.context.cluster().versions().allows(SqsMessage.Withdraw.FIRST_VERSION);
+    }
+
+    private void execute(Member from, SqsMessage.Request request, ServedCall call, boolean mayStartRow) {
         SqsMessage.Envelope envelope = request.envelope();
-        onMetadata();
-        if (envelope.metadataVersion() < rightsVersion
-                || !(node.catalog().topicOfPartition(envelope.partitionId()) instanceof Topic topic)
-                || !SqsTopics.isQueue(topic)) {
-            reply.accept(SqsAnswer.of(SqsResult.UNAVAILABLE));
+        if (!(node.catalog().topicOfPartition(envelope.partitionId()) instanceof Topic topic)
+                || !SqsTopics.isQueue(topic)
+                || envelope.metadataVersion() < rights.of(topic.tenant())
+                || (envelope.isWithdrawable() && !knowsWithdrawals())) {
+            call.answer(SqsResult.UNAVAILABLE);
             return;
         }
         if (request instanceof SqsMessage.Send send) {
-            append(topic, send, reply);
+            append(topic, send, call);
             return;
         }
         Route route = node.catalog().routeOf(topic, 0);
         if (!(node.ledQueuesOf(route.journal()) instanceof LedQueues led)
                 || !led.serves(route)
                 || route.clientEpoch(led.row().epoch()) != envelope.epoch()) {
-            reply.accept(SqsAnswer.of(SqsResult.UNAVAILABLE));
+            call.answer(SqsResult.UNAVAILABLE);
         } else if (led.committed().find(route.pieceId(), topic.name()) instanceof QueueState row) {
-            serve(from, request, led.activate(route, row), reply);
+            serve(from, request, led.activate(route, row), call);
         } else if (mayStartRow) {
             var _ = start(led, route, topic.name(), FIRST_TICKET, 0)
                     .thenAcceptAsync(
                             result -> {
                                 if (result == SqsResult.OK) {
-                                    execute(from, request, reply, false);
+                                    execute(from, request, call, false);
                                 } else {
-                                    reply.accept(SqsAnswer.of(result));
+                                    call.answer(result);
                                 }
                             },
                             node.context.engine());
         } else {
-            reply.accept(SqsAnswer.of(SqsResult.UNAVAILABLE));
+            call.answer(SqsResult.UNAVAILABLE);
         }
     }
 
     /** The journal stamps the copy, since this node's own next try may send the same bytes. */
-    private void append(Topic topic, SqsMessage.Send send, Consumer<SqsAnswer> reply) {
+    private void append(Topic topic, SqsMessage.Send send, ServedCall call) {
         var _ = node.context
                 .partitions()
                 .append(topic, 0, new BatchBytes(send.batch().clone()), false)
-                .thenAccept(outcome -> reply.accept(SqsAnswer.of(SqsResult.of(outcome))));
+                .thenAccept(outcome -> {
+                    if (outcome == Outcome.NOT_LEADER || outcome == Outcome.TIMED_OUT) {
+                        call.beginEffect();
+                    }
+                    call.answer(SqsResult.of(outcome));
+                });
     }
 
     private static CompletableFuture<SqsResult> start(
@@ -105,21 +148,35 @@ final class SqsExecutor {
                 .thenApply(status -> SqsResult.of(status.result()));
     }
 
-    private static void serve(int from, SqsMessage.Request request, ActiveQueue queue, Consumer<SqsAnswer> reply) {
+    private void serve(Member from, SqsMessage.Request request, ActiveQueue queue, ServedCall call) {
         if (!(queue.sqs instanceof SqsQueue sqs) || queue.refresh() == null) {
-            reply.accept(SqsAnswer.of(SqsResult.UNAVAILABLE));
+            call.answer(SqsResult.UNAVAILABLE);
             return;
         }
         sqs.noteUse();
         switch (request) {
-            case SqsMessage.Receive receive -> sqs.receive(from, receive, reply);
-            case SqsMessage.Settle settle -> sqs.settle(settle.settlements(), reply);
-            case SqsMessage.Count _ -> count(queue, reply);
+            case SqsMessage.Receive receive ->
+                sqs.receive(receive, call, () -> wakes.watch(from.node(), queue.route.partitionId()));
+            case SqsMessage.Settle settle -> sqs.settle(settle.settlements(), call);
+            case SqsMessage.Withdraw withdrawal -> {
+                withdrawal.ids().forEach(id -> forestall(new CallId(from, id)));
+                sqs.withdraw(withdrawal.ids(), call);
+            }
+            case SqsMessage.Count _ -> count(queue, call::answer);
             case SqsMessage.Purge _ -> {
+                call.beginEffect();
                 var _ = start(queue.led, queue.route, queue.group, queue.committed.generation() + 1, QueueOrder.LATEST)
-                        .thenAccept(result -> reply.accept(SqsAnswer.of(result)));
+                        .thenAccept(call::answer);
             }
             case SqsMessage.Send _ -> throw new IllegalArgumentException("a send needs no row");
+        }
+    }
+
+    /** The receive hides nothing from now on, even if it has yet to arrive. */
+    private void forestall(CallId receive) {
+        recent.note(receive.from, receive.id);
+        if (inHand.get(receive) instanceof ServedCall call) {
+            call.withdraw();
         }
     }
 

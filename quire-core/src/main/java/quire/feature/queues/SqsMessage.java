@@ -1,6 +1,7 @@
 package quire.feature.queues;
 
 import java.util.List;
+import quire.feature.queues.state.Handout;
 import quire.model.Message;
 import quire.model.PeerReply;
 import quire.model.codec.ByteReader;
@@ -28,14 +29,24 @@ public sealed interface SqsMessage extends Message {
     /**
      * @param epoch the partition's, as clients see it. No other epoch's leader carries the request out.
      * @param metadataVersion by which the client's login and rights were checked
+     * @param oldestOpenId 0, unless it is a receive that may be {@linkplain Withdraw withdrawn}. See {@link Handout}.
      */
-    record Envelope(long id, long partitionId, int epoch, long metadataVersion) {
+    record Envelope(
+            long id,
+            long partitionId,
+            int epoch,
+            long metadataVersion,
+            @Since(Withdraw.FIRST_VERSION) long oldestOpenId) {
         void write(ByteWriter out) {
-            out.int64(id).int64(partitionId).int32(epoch).int64(metadataVersion);
+            out.int64(id).int64(partitionId).int32(epoch).int64(metadataVersion).int64(oldestOpenId);
         }
 
         static Envelope read(ByteReader in) {
-            return new Envelope(in.int64(), in.int64(), in.int32(), in.int64());
+            return new Envelope(in.int64(), in.int64(), in.int32(), in.int64(), in.int64());
+        }
+
+        boolean isWithdrawable() {
+            return oldestOpenId != 0;
         }
     }
 
@@ -68,11 +79,26 @@ public sealed interface SqsMessage extends Message {
     @Since(FIRST_VERSION)
     record Purge(Envelope envelope) implements Request {}
 
+    /** No reply to these receives will be used. Whatever they have hidden is given back, and they hide nothing later. */
+    @Since(Withdraw.FIRST_VERSION)
+    record Withdraw(Envelope envelope, List<Long> ids) implements Request {
+        public static final int FIRST_VERSION = 4;
+    }
+
+    /**
+     * @param refusedBy the incarnation of a node that has done nothing for the request, or 0 if it may have
+     * @param followsLargeReply it answers a repeat, and must not overtake the first reply
+     */
     @Since(FIRST_VERSION)
-    record Reply(long id, SqsAnswer answer) implements SqsMessage, PeerReply {
+    record Reply(
+            long id,
+            SqsAnswer answer,
+            @Since(Withdraw.FIRST_VERSION) long refusedBy,
+            @Since(Withdraw.FIRST_VERSION) boolean followsLargeReply)
+            implements SqsMessage, PeerReply {
         @Override
         public Message.Lane lane() {
-            return answer.sizeBytes() > SMALL_BYTES ? Message.Lane.BULK : Message.Lane.DATA;
+            return followsLargeReply || answer.sizeBytes() > SMALL_BYTES ? Message.Lane.BULK : Message.Lane.DATA;
         }
     }
 
@@ -113,7 +139,15 @@ public sealed interface SqsMessage extends Message {
             .add(
                     197,
                     Reply.class,
-                    (m, out) -> out.int64(m.id()).struct(m.answer(), SqsAnswer::write),
-                    in -> new Reply(in.int64(), in.struct(SqsAnswer::read)))
-            .add(198, Wake.class, (m, out) -> out.int64(m.partitionId()), in -> new Wake(in.int64()));
+                    (m, out) -> out.int64(m.id())
+                            .struct(m.answer(), SqsAnswer::write)
+                            .int64(m.refusedBy())
+                            .bool(m.followsLargeReply()),
+                    in -> new Reply(in.int64(), in.struct(SqsAnswer::read), in.int64(), in.bool()))
+            .add(198, Wake.class, (m, out) -> out.int64(m.partitionId()), in -> new Wake(in.int64()))
+            .add(
+                    199,
+                    Withdraw.class,
+                    (m, out) -> out.struct(m.envelope(), Envelope::write).list(m.ids(), (id, each) -> each.int64(id)),
+                    in -> new Withdraw(in.struct(Envelope::read), in.list(ByteReader::int64)));
 }

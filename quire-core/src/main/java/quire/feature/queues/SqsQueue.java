@@ -8,9 +8,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import quire.feature.queues.delivery.Deliveries;
 import quire.feature.queues.delivery.Visibility;
 import quire.feature.queues.delivery.Window;
+import quire.feature.queues.state.Handout;
+import quire.feature.queues.state.Handouts;
 import quire.model.Headroom;
 import quire.model.WatchedFuture;
 import quire.spi.PieceView;
@@ -23,10 +26,7 @@ final class SqsQueue {
     /** Starting again goes through every range of its row. It is longer than a watch, which ends with the queue. */
     private static final long KEPT_MILLIS = 30_000;
 
-    /** Outlasts the longest poll. */
-    private static final long WATCH_MILLIS = 25_000;
-
-    /** Shorter than the silence after which its node asks again. */
+    /** Shorter than the silence after which its node may give it up. */
     private static final long RECEIVE_PATIENCE_MILLIS = 3000;
 
     private static final long SWEEP_PATIENCE_MILLIS = 1000;
@@ -39,14 +39,19 @@ final class SqsQueue {
         FINISHED
     }
 
-    private record Receive(SqsMessage.Receive request, Consumer<SqsAnswer> reply, long sinceMillis, Sweep sweep) {}
+    private record Receive(SqsMessage.Receive request, ServedCall call, long sinceMillis, Sweep sweep) {}
 
     private final ActiveQueue queue;
     private final Visibility visibility;
     private final ArrayDeque<Receive> waiting = new ArrayDeque<>(0);
 
-    /** By node, when its watch ends. */
-    private final Map<Integer, Long> watches = new TreeMap<>();
+    /** Those whose replies their links have no room for yet. Nothing is read or hidden for them meanwhile. */
+    private final ArrayDeque<Receive> awaitingRoom = new ArrayDeque<>(0);
+
+    /** With those that are on their way into the journal. */
+    private final Handouts handouts;
+
+    private final Map<Integer, Wakes.Watch> watchesByNode = new TreeMap<>();
 
     private long keptUntilMillis;
     private int uncommittedBytes;
@@ -55,6 +60,7 @@ final class SqsQueue {
     SqsQueue(ActiveQueue queue, Deliveries deliveries) {
         this.queue = queue;
         this.visibility = new Visibility(deliveries);
+        this.handouts = queue.committed.copyOfHandouts();
     }
 
     void noteUse() {
@@ -67,19 +73,20 @@ final class SqsQueue {
         return nowMillis() < keptUntilMillis;
     }
 
-    void receive(int from, SqsMessage.Receive request, Consumer<SqsAnswer> reply) {
+    void receive(SqsMessage.Receive request, ServedCall call, Supplier<Wakes.Watch> watch) {
         if (queue.led.node.sqsHost instanceof SqsHost host && host.isOverReadQuota(queue.tenant)) {
-            reply.accept(SqsAnswer.of(SqsResult.THROTTLED));
+            call.answer(SqsResult.THROTTLED);
             return;
         }
-        waiting.add(new Receive(request, reply, nowMillis(), Sweep.NOT_AWAITED));
+        waiting.add(new Receive(request, call, nowMillis(), Sweep.NOT_AWAITED));
         if (request.watches()) {
-            watches.put(from, nowMillis() + WATCH_MILLIS);
+            watchesByNode.put(call.from, watch.get());
         }
     }
 
     /** It waits for a commit even if nothing changes, since what it has found may itself be uncommitted. */
-    void settle(List<Settlement> settlements, Consumer<SqsAnswer> reply) {
+    void settle(List<Settlement> settlements, ServedCall call) {
+        call.beginEffect();
         List<Integer> notInFlight = new ArrayList<>(0);
         for (int place = 0; place < settlements.size(); place++) {
             Settlement each = settlements.get(place);
@@ -91,7 +98,29 @@ final class SqsQueue {
                 notInFlight.add(place);
             }
         }
-        afterCommit(result -> reply.accept(new SqsAnswer(result, List.of(), notInFlight, SqsAnswer.Counts.NONE)));
+        afterCommit(result -> call.answer(new SqsAnswer(result, List.of(), notInFlight, SqsAnswer.Counts.NONE)));
+    }
+
+    /** Gives back what these receives have hidden, under this leader or an earlier one. */
+    void withdraw(List<Long> ids, ServedCall call) {
+        for (long id : ids) {
+            if (handouts.find(call.from, id) instanceof Handout handout) {
+                giveBack(handout);
+            }
+        }
+        afterCommit(call::answer);
+    }
+
+    private void giveBack(Handout handout) {
+        handout.messages().forEach(each -> visibility.giveBack(each.offset(), each.delivery(), nowMillis()));
+        record(handout.ended());
+    }
+
+    private void record(Handout handout) {
+        if (handout.isWithdrawable()) {
+            handouts.put(handout);
+            visibility.record(handout);
+        }
     }
 
     private void afterCommit(Consumer<SqsResult> next) {
@@ -102,22 +131,28 @@ final class SqsQueue {
 
     /** Acts on whatever has happened since the last call. */
     void serve(PieceView piece) {
-        while (!waiting.isEmpty() && nowMillis() - waiting.getFirst().sinceMillis >= RECEIVE_PATIENCE_MILLIS) {
-            waiting.remove().reply.accept(SqsAnswer.of(SqsResult.UNAVAILABLE));
-        }
+        waiting.removeIf(receive -> receive.call.isAnswered());
+        refuseOverdue(awaitingRoom);
+        refuseOverdue(waiting);
         if (!waiting.isEmpty() && !isReading && uncommittedBytes < MAX_UNCOMMITTED_BYTES) {
             beginRound(piece);
         }
-        if (!watches.isEmpty()
+        if (!watchesByNode.isEmpty()
                 && visibility.availableCount(
                                 queue.room(), queue.window(piece), piece.piece().gaps())
                         > demand()) {
             wakeWatchers();
         }
-        if (!waiting.isEmpty()) {
+        if (!waiting.isEmpty() || !awaitingRoom.isEmpty()) {
             queue.wakeIn(RECEIVE_PATIENCE_MILLIS);
         } else if (isInUse()) {
             queue.led.wakeBy(queue, keptUntilMillis);
+        }
+    }
+
+    private void refuseOverdue(ArrayDeque<Receive> line) {
+        while (!line.isEmpty() && nowMillis() - line.getFirst().sinceMillis >= RECEIVE_PATIENCE_MILLIS) {
+            line.remove().call.answer(SqsResult.UNAVAILABLE);
         }
     }
 
@@ -154,18 +189,18 @@ final class SqsQueue {
     /** One that won't wait must find every message whose send was confirmed. So it needs the bucket if any is there, a sweep if any is due, and a leader that is sure to lead. */
     private void answerEmpty(Receive receive, PieceView piece, boolean keepsSomeBack) {
         if (receive.request.watches()) {
-            receive.reply.accept(SqsAnswer.of(SqsResult.OK));
+            receive.call.answer(SqsResult.OK);
         } else if (lacksRoomForMore(piece)) {
-            receive.reply.accept(SqsAnswer.of(SqsResult.TOO_MANY_IN_FLIGHT));
+            receive.call.answer(SqsResult.TOO_MANY_IN_FLIGHT);
         } else if (keepsSomeBack || receive.sweep == Sweep.UNFINISHED) {
-            receive.reply.accept(SqsAnswer.of(SqsResult.UNAVAILABLE));
+            receive.call.answer(SqsResult.UNAVAILABLE);
         } else if (queue.deliveries.needsSweeps() && receive.sweep == Sweep.NOT_AWAITED) {
             var _ = queue.delayReader().catchUp(piece, SWEEP_PATIENCE_MILLIS).thenAccept(hasCaughtUp -> {
                 if (queue.hasEnded()) {
-                    receive.reply.accept(SqsAnswer.of(SqsResult.UNAVAILABLE));
+                    receive.call.answer(SqsResult.UNAVAILABLE);
                 } else {
                     Sweep sweep = hasCaughtUp ? Sweep.FINISHED : Sweep.UNFINISHED;
-                    waiting.add(new Receive(receive.request, receive.reply, receive.sinceMillis, sweep));
+                    waiting.add(new Receive(receive.request, receive.call, receive.sinceMillis, sweep));
                     queue.stir();
                 }
             });
@@ -173,8 +208,7 @@ final class SqsQueue {
             var _ = queue.led
                     .log()
                     .confirm()
-                    .thenAccept(
-                            leads -> receive.reply.accept(SqsAnswer.of(leads ? SqsResult.OK : SqsResult.UNAVAILABLE)));
+                    .thenAccept(leads -> receive.call.answer(leads ? SqsResult.OK : SqsResult.UNAVAILABLE));
         }
     }
 
@@ -198,50 +232,72 @@ final class SqsQueue {
                 due.add(message);
             }
         }
+        due.removeIf(message -> !visibility.isReady(message.offset()));
         while (!waiting.isEmpty() && !due.isEmpty()) {
-            List<SqsAnswer.Delivery> deliveries = hideSome(due, waiting.getFirst().request);
-            if (!deliveries.isEmpty()) {
-                sendOnceHidden(
-                        new SqsAnswer(SqsResult.OK, deliveries, List.of(), SqsAnswer.Counts.NONE), waiting.remove());
-            }
+            offer(due, waiting.remove());
         }
         queue.stir();
     }
 
-    /** It passes over those that have been deleted, or have expired, while they were read. */
-    private List<SqsAnswer.Delivery> hideSome(ArrayDeque<SqsHost.Stored> messages, SqsMessage.Receive request) {
-        List<SqsAnswer.Delivery> deliveries = new ArrayList<>();
+    /** The receive takes the first of the messages, unless it has been withdrawn or must wait for room on its link. */
+    private void offer(ArrayDeque<SqsHost.Stored> messages, Receive receive) {
+        int count = 0;
         int bytes = 0;
-        while (deliveries.size() < request.most()
-                && messages.peek() instanceof SqsHost.Stored next
-                && (deliveries.isEmpty() || bytes + next.content().length <= request.maxBytes())) {
-            int number = visibility.receive(messages.remove().offset(), request.hideMillis(), nowMillis());
-            if (number > 0) {
-                deliveries.add(new SqsAnswer.Delivery(next.offset(), number, next.timestamp(), next.content()));
-                bytes += next.content().length;
+        for (SqsHost.Stored next : messages) {
+            if (count == receive.request.most()
+                    || (count > 0 && bytes + next.content().length > receive.request.maxBytes())) {
+                break;
             }
+            count++;
+            bytes += next.content().length;
         }
-        return deliveries;
+        if (receive.call.isAnswered()) {
+            return;
+        }
+        if (!receive.call.bookRoom(queue.tenant, bytes, () -> resume(receive))) {
+            awaitingRoom.add(receive);
+            return;
+        }
+        List<SqsAnswer.Delivery> deliveries = new ArrayList<>(count);
+        while (deliveries.size() < count) {
+            SqsHost.Stored next = messages.remove();
+            int number = visibility.receive(next.offset(), receive.request.hideMillis(), nowMillis());
+            deliveries.add(new SqsAnswer.Delivery(next.offset(), number, next.timestamp(), next.content()));
+        }
+        sendOnceHidden(new SqsAnswer(SqsResult.OK, deliveries, List.of(), SqsAnswer.Counts.NONE), receive.call);
     }
 
-    private void sendOnceHidden(SqsAnswer answer, Receive receive) {
+    /** It goes first, since the room that is kept for it is lost to others. */
+    private void resume(Receive receive) {
+        if (awaitingRoom.remove(receive)) {
+            waiting.addFirst(receive);
+            queue.stir();
+        }
+    }
+
+    private void sendOnceHidden(SqsAnswer answer, ServedCall call) {
+        var handout = new Handout(
+                call.from,
+                call.envelope.id(),
+                call.envelope.oldestOpenId(),
+                answer.deliveries().stream()
+                        .map(each -> new Handout.Item(each.offset(), each.number()))
+                        .toList());
+        call.beginEffect();
+        record(handout);
         uncommittedBytes += answer.sizeBytes();
         afterCommit(result -> {
             uncommittedBytes -= answer.sizeBytes();
-            if (result != SqsResult.OK && !queue.hasEnded()) {
-                answer.deliveries().forEach(each -> visibility.giveBack(each.offset(), each.number(), nowMillis()));
+            if (result != SqsResult.OK && !queue.hasEnded() && !call.isWithdrawn()) {
+                giveBack(handout);
             }
-            receive.reply.accept(result == SqsResult.OK ? answer : SqsAnswer.of(result));
+            call.answer(result == SqsResult.OK ? answer : SqsAnswer.of(result));
         });
     }
 
     private void wakeWatchers() {
-        watches.forEach((node, untilMillis) -> {
-            if (nowMillis() < untilMillis) {
-                queue.led.node.context.network().send(node, new SqsMessage.Wake(queue.route.partitionId()));
-            }
-        });
-        watches.clear();
+        watchesByNode.values().forEach(Wakes.Watch::wake);
+        watchesByNode.clear();
     }
 
     private List<Receive> takeWaiting() {
@@ -251,11 +307,13 @@ final class SqsQueue {
     }
 
     private void refuseWaiting(SqsResult result) {
-        takeWaiting().forEach(receive -> receive.reply.accept(SqsAnswer.of(result)));
+        takeWaiting().forEach(receive -> receive.call.answer(result));
     }
 
     /** Its watchers ask again, and so find whoever serves the queue next. */
     void end() {
+        waiting.addAll(awaitingRoom);
+        awaitingRoom.clear();
         refuseWaiting(SqsResult.UNAVAILABLE);
         wakeWatchers();
     }

@@ -2,23 +2,27 @@ package quire.feature.queues;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Topic;
 import quire.spi.Inbox;
+import quire.spi.LinkRoom;
 
 /** A node's two parts in SQS queues: it asks their leaders for its own clients, and it answers for the queues that it leads. */
-final class SqsService implements SqsDesk {
+public final class SqsService implements SqsDesk {
     private final QueueNode node;
+    private final LinkRoom links;
     private final SqsCalls calls;
     private final WaitingPolls polls;
     private final SqsExecutor executor;
 
     SqsService(QueueNode node) {
         this.node = node;
-        this.calls = new SqsCalls(node.context);
+        this.links = new LinkRoom(node.context.network());
+        this.calls = new SqsCalls(node.context, links, new BatchNumbers(node.context));
         this.polls = new WaitingPolls(node.context, calls);
-        this.executor = new SqsExecutor(node);
+        this.executor = new SqsExecutor(node, links);
     }
 
     @Override
@@ -31,6 +35,8 @@ final class SqsService implements SqsDesk {
     public void tick() {
         calls.tick();
         polls.tick();
+        executor.tick();
+        links.tick();
     }
 
     @Override
@@ -41,13 +47,18 @@ final class SqsService implements SqsDesk {
     }
 
     @Override
+    public void tenantChanged(String tenant) {
+        executor.tenantChanged(tenant);
+    }
+
+    @Override
     public void attach(SqsHost host) {
         node.sqsHost = host;
     }
 
     @Override
     public CompletableFuture<SqsAnswer> send(Topic topic, byte[] batch, Client client) {
-        return call(topic, client, SqsCalls.Kind.sending(batch.length), to -> new SqsMessage.Send(to, batch));
+        return onEngine(done -> calls.send(topic, client, batch, done));
     }
 
     @Override
@@ -66,24 +77,36 @@ final class SqsService implements SqsDesk {
         return call(
                 topic,
                 client,
-                onlyDeletes ? SqsCalls.Kind.HARMLESS_IF_LATE : SqsCalls.Kind.HARMFUL_IF_LATE,
+                onlyDeletes ? SqsOperation.Kind.REPEATABLE : SqsOperation.Kind.CHANGE,
                 to -> new SqsMessage.Settle(to, settlements));
     }
 
     @Override
     public CompletableFuture<SqsAnswer> count(Topic topic, Client client) {
-        return call(topic, client, SqsCalls.Kind.HARMLESS_IF_LATE, SqsMessage.Count::new);
+        return call(topic, client, SqsOperation.Kind.REPEATABLE, SqsMessage.Count::new);
     }
 
     @Override
     public CompletableFuture<SqsAnswer> purge(Topic topic, Client client) {
-        return call(topic, client, SqsCalls.Kind.HARMFUL_IF_LATE, SqsMessage.Purge::new);
+        return call(topic, client, SqsOperation.Kind.CHANGE, SqsMessage.Purge::new);
+    }
+
+    /** For the engine thread. Whether the node could stop now, and leave no message hidden that it would have given back. */
+    public boolean isIdle() {
+        return calls.isIdle();
     }
 
     private CompletableFuture<SqsAnswer> call(
-            Topic topic, Client client, SqsCalls.Kind kind, Function<SqsMessage.Envelope, SqsMessage> request) {
+            Topic topic,
+            Client client,
+            SqsOperation.Kind kind,
+            Function<SqsMessage.Envelope, SqsMessage.Request> request) {
+        return onEngine(done -> calls.begin(topic, client, new SqsOperation.Order(kind, request), done));
+    }
+
+    private CompletableFuture<SqsAnswer> onEngine(Consumer<Consumer<SqsAnswer>> work) {
         CompletableFuture<SqsAnswer> answer = new WatchedFuture<>();
-        node.context.engine().execute(() -> calls.begin(topic, client, kind, request, answer::complete));
+        node.context.engine().execute(() -> work.accept(answer::complete));
         return answer;
     }
 }

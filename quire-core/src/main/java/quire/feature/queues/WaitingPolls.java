@@ -145,9 +145,14 @@ final class WaitingPolls {
             calls.begin(
                     topic,
                     client,
-                    SqsCalls.Kind.RECEIVING,
-                    to -> new SqsMessage.Receive(
-                            to, wanted.most(), wanted.maxBytes(), wanted.hideMillis(), wanted.waitMillis() > 0),
+                    new SqsOperation.Order(
+                            SqsOperation.Kind.RECEIVE,
+                            to -> new SqsMessage.Receive(
+                                    to,
+                                    wanted.most(),
+                                    wanted.maxBytes(),
+                                    wanted.hideMillis(),
+                                    wanted.waitMillis() > 0)),
                     done);
         }
 

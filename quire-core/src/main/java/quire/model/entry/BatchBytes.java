@@ -144,6 +144,14 @@ public final class BatchBytes {
         INT.set(array, CHECKSUM_AT, checksumAfter(new CRC32C(), CHECKED_FROM));
     }
 
+    /** Makes it that producer's first batch in that epoch. Only before the engine has it. */
+    public void beginProducerEpoch(long producerId, short epoch) {
+        LONG.set(array, 43, producerId);
+        SHORT.set(array, 51, epoch);
+        INT.set(array, 53, 0);
+        renewChecksum();
+    }
+
     /** Kafka's number for its compression, which is 0 for none. */
     public int codecId() {
         return array[FLAGS_AT] & CODEC_BITS;

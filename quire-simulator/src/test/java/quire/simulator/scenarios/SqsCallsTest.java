@@ -145,12 +145,12 @@ class SqsCallsTest extends QueueStory {
     @Test
     void messagesInAReplyThatComesTooLateAreGivenBackUncounted() {
         SimulatedNetwork.Hold late = holdFirst(SqsMessage.Reply.class);
-        assertThat(receive()).isEmpty();
+        assertThat(receive()).containsExactly("0#1");
 
         late.deliver();
         cluster.runFor(ofSeconds(1));
 
-        assertThat(receive()).containsExactly("0#1");
+        assertThat(receive()).isEmpty();
     }
 
     @Test

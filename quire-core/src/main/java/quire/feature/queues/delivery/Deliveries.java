@@ -38,7 +38,7 @@ public final class Deliveries {
 
     public static final long NEVER = Long.MAX_VALUE;
 
-    private final PendingChanges changes;
+    final PendingChanges changes;
     final Backlog usual = new Backlog();
     private final Backlog suspects = new Backlog();
     final FailingMessages failing;

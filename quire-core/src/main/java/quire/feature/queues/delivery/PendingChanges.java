@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import quire.feature.queues.state.Bundle;
 import quire.feature.queues.state.Delays;
+import quire.feature.queues.state.Handout;
 import quire.feature.queues.state.QueueEntry;
 import quire.feature.queues.state.QueueRow;
 import quire.feature.queues.state.Range;
@@ -16,6 +17,7 @@ final class PendingChanges {
     private final long generation;
     private final Map<Long, Bundle> bundles = new TreeMap<>();
     private List<Range> ranges = new ArrayList<>();
+    private final List<Handout> handouts = new ArrayList<>(0);
     private long lastBundleNumber;
     private boolean hasChanged;
 
@@ -46,6 +48,11 @@ final class PendingChanges {
         hasChanged = true;
     }
 
+    void add(Handout handout) {
+        handouts.add(handout);
+        hasChanged = true;
+    }
+
     void noteNewDelays() {
         hasChanged = true;
     }
@@ -56,9 +63,17 @@ final class PendingChanges {
 
     QueueEntry.UpdateQueue take(long pieceId, long nextOffset, Delays delays) {
         var update = new QueueEntry.UpdateQueue(
-                pieceId, group, generation, nextOffset, ranges, delays, List.copyOf(bundles.values()));
+                pieceId,
+                group,
+                generation,
+                nextOffset,
+                ranges,
+                delays,
+                List.copyOf(bundles.values()),
+                List.copyOf(handouts));
         ranges = new ArrayList<>();
         bundles.clear();
+        handouts.clear();
         hasChanged = false;
         return update;
     }

@@ -3,9 +3,11 @@ package quire.feature.queues.delivery;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.state.Fate;
+import quire.feature.queues.state.Handout;
 import quire.feature.queues.state.OffsetMap;
 import quire.feature.queues.state.Range;
 import quire.model.OffsetGaps;
@@ -93,11 +95,14 @@ public record Visibility(Deliveries queue) {
         return queue.failing.backlog.waiting.count();
     }
 
-    /** Returns the number of this delivery, or 0 if the message is no longer ready. */
+    /** One that {@link #next} has given may have been deleted since, or have expired. */
+    public boolean isReady(long offset) {
+        return deliveriesIfReady(offset) != null;
+    }
+
+    /** For a ready message. Returns the number of this delivery. */
     public int receive(long offset, long hideMillis, long nowMillis) {
-        if (!(deliveriesIfReady(offset) instanceof Integer deliveries)) {
-            return 0;
-        }
+        int deliveries = Objects.requireNonNull(deliveriesIfReady(offset));
         if (deliveries > 0) {
             queue.failing.take(offset);
         }
@@ -130,9 +135,14 @@ public record Visibility(Deliveries queue) {
 
     /** For a delivery that reached no client. The next one gets its number, so this must never be repeated. */
     public void giveBack(long offset, int delivery, long nowMillis) {
-        if (isHiddenBy(offset, delivery)) {
+        if (isHiddenBy(offset, delivery) || Objects.equals(deliveriesIfReady(offset), delivery)) {
             hide(offset, delivery - 1, 0, nowMillis);
         }
+    }
+
+    /** The next update saves it, together with the changes to its messages. */
+    public void record(Handout handout) {
+        queue.changes.add(handout);
     }
 
     /** By any of its deliveries' receipts. It does nothing to a message that is finished. */

@@ -38,7 +38,8 @@ public sealed interface QueueEntry extends FeaturePayload {
             long nextOffset,
             List<Range> changes,
             Delays delays,
-            @Since(2) List<Bundle> bundles)
+            @Since(2) List<Bundle> bundles,
+            @Since(4) List<Handout> handouts)
             implements QueueEntry {
         @Override
         public int fieldBytes() {
@@ -46,7 +47,8 @@ public sealed interface QueueEntry extends FeaturePayload {
                     + group.length()
                     + Range.BYTES * changes.size()
                     + Stretch.BYTES * delays.stretches().size()
-                    + bundles.stream().mapToInt(Bundle::weight).sum();
+                    + bundles.stream().mapToInt(Bundle::weight).sum()
+                    + handouts.stream().mapToInt(Handout::weight).sum();
         }
     }
 
@@ -132,7 +134,8 @@ public sealed interface QueueEntry extends FeaturePayload {
                             .int64(m.nextOffset())
                             .structs(m.changes(), Range::write)
                             .struct(m.delays(), Delays::write)
-                            .structs(m.bundles(), Bundle::write),
+                            .structs(m.bundles(), Bundle::write)
+                            .structs(m.handouts(), Handout::write),
                     in -> new UpdateQueue(
                             in.int64(),
                             in.string(),
@@ -140,5 +143,6 @@ public sealed interface QueueEntry extends FeaturePayload {
                             in.int64(),
                             in.structs(Range::read),
                             in.struct(Delays::read),
-                            in.structs(Bundle::read)));
+                            in.structs(Bundle::read),
+                            in.structs(Handout::read)));
 }

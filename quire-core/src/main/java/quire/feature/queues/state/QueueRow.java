@@ -27,7 +27,8 @@ public record QueueRow(
         @Since(2) long sparedUntilMillis,
         @Since(2) List<Bundle> bundles,
         @Since(2) QueueStage stage,
-        @Since(2) int enrolledPartitions) {
+        @Since(2) int enrolledPartitions,
+        @Since(4) List<Handout> handouts) {
     /** One with no history but these ranges. */
     public static QueueRow started(String group, long ticket, long nextOffset, List<Range> unfinished) {
         return new QueueRow(
@@ -41,7 +42,8 @@ public record QueueRow(
                 0,
                 List.of(),
                 QueueStage.STARTED,
-                0);
+                0,
+                List.of());
     }
 
     /** The same with its times counted from another origin. One that has passed becomes 0. */
@@ -56,7 +58,18 @@ public record QueueRow(
                 .toList();
         long spared = sparedUntilMillis == 0 ? 0 : Math.max(1, sparedUntilMillis - oldNowMillis) + newNowMillis;
         return new QueueRow(
-                group, generation, ticket, nextOffset, ranges, delays, totals, spared, line, stage, enrolledPartitions);
+                group,
+                generation,
+                ticket,
+                nextOffset,
+                ranges,
+                delays,
+                totals,
+                spared,
+                line,
+                stage,
+                enrolledPartitions,
+                handouts);
     }
 
     /** Only what lies before an offset. */
@@ -79,7 +92,8 @@ public record QueueRow(
                         .filter(each -> each.count() > 0)
                         .toList(),
                 stage,
-                enrolledPartitions);
+                enrolledPartitions,
+                List.of());
     }
 
     void write(ByteWriter out) {
@@ -93,7 +107,8 @@ public record QueueRow(
                 .int64(sparedUntilMillis)
                 .structs(bundles, Bundle::write)
                 .constant(stage)
-                .int32(enrolledPartitions);
+                .int32(enrolledPartitions)
+                .structs(handouts, Handout::write);
     }
 
     static QueueRow read(ByteReader in) {
@@ -108,6 +123,7 @@ public record QueueRow(
                 in.int64(),
                 in.structs(Bundle::read),
                 in.constant(QueueStage.values()),
-                in.int32());
+                in.int32(),
+                in.structs(Handout::read));
     }
 }

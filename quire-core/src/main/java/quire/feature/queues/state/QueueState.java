@@ -27,6 +27,7 @@ public final class QueueState {
     private final long generation;
     private final OffsetMap<Status> unfinished = new OffsetMap<>();
     private final Bundles bundles = new Bundles();
+    private final Handouts handouts = new Handouts();
     private long ticket;
     private long nextOffset;
     private Delays delays;
@@ -54,6 +55,7 @@ public final class QueueState {
         enrolledPartitions = row.enrolledPartitions();
         row.unfinished().forEach(range -> assign(range.from(), range.to(), range));
         row.bundles().forEach(bundles::put);
+        row.handouts().forEach(handouts::put);
     }
 
     /** The most that a row can come to without examining further messages, since each unfinished one outside its bundles may become a range. Parked bundles are extra. */
@@ -67,7 +69,8 @@ public final class QueueState {
 
     public long weight() {
         return weightOf(group, unfinished.count(), delays, bundles.weight() - bundles.parkedWeight())
-                + bundles.parkedWeight();
+                + bundles.parkedWeight()
+                + handouts.weight();
     }
 
     public String group() {
@@ -171,7 +174,14 @@ public final class QueueState {
                 sparedUntilMillis,
                 List.copyOf(bundles.all()),
                 stage,
-                enrolledPartitions);
+                enrolledPartitions,
+                handouts.all());
+    }
+
+    public Handouts copyOfHandouts() {
+        var copy = new Handouts();
+        handouts.all().forEach(copy::put);
+        return copy;
     }
 
     long ticket() {
@@ -199,6 +209,14 @@ public final class QueueState {
             } else {
                 taken.forEach(run -> assign(run.from(), run.to(), change));
             }
+        }
+        update.handouts().forEach(handouts::put);
+        forgetHandoutsIfEmpty();
+    }
+
+    private void forgetHandoutsIfEmpty() {
+        if (unfinished.isEmpty()) {
+            handouts.clear();
         }
     }
 
@@ -232,6 +250,7 @@ public final class QueueState {
                 - delays.from(startOffset).count();
         nextOffset = Math.max(nextOffset, startOffset);
         delays = delays.from(startOffset);
+        forgetHandoutsIfEmpty();
     }
 
     /** See {@link QueueEntry.NoteUnattended}. */
