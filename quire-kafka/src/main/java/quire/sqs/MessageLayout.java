@@ -2,6 +2,8 @@ package quire.sqs;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static quire.kafka.api.queue.SqsHeaders.ID;
+import static quire.kafka.api.queue.SqsHeaders.SENT;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -10,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.UUID;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -20,6 +21,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.SqsAnswer;
+import quire.kafka.api.queue.SqsHeaders;
 import quire.model.TimeOfDay;
 import quire.model.metadata.Topic;
 
@@ -44,8 +46,6 @@ final class MessageLayout {
     static final String ENCODING = "Quire.Encoding";
 
     private static final String DELAYED = "sqs.delayed";
-    private static final String ID = "sqs.id";
-    private static final String SENT = "sqs.sent";
     private static final String TRACE = "sqs.trace";
     private static final String ATTRIBUTE = "sqs.attribute.";
     private static final ByteBuffer DELAYED_NAME = ByteBuffer.wrap(DELAYED.getBytes(US_ASCII));
@@ -106,8 +106,8 @@ final class MessageLayout {
 
     /** Whatever a Kafka client has written gives a legal message. Headers that SQS couldn't have written are left out. */
     static Content read(SqsAnswer.Delivery delivery, Topic topic) {
-        String id = new UUID(topic.id().getMostSignificantBits(), delivery.offset()).toString();
-        long sentMillis = Math.max(0, delivery.timestamp());
+        String id = SqsHeaders.impliedId(topic, delivery.offset());
+        long sentMillis = SqsHeaders.impliedSentMillis(delivery.timestamp());
         String trace = null;
         Map<String, MessageAttribute> attributes = new TreeMap<>();
         ByteBuffer fields = ByteBuffer.wrap(delivery.content());

@@ -32,6 +32,7 @@ import picocli.CommandLine.Parameters;
 import quire.cli.support.CommandFailure;
 import quire.cli.support.Output;
 import quire.model.entry.BatchBytes;
+import quire.model.entry.LetterRoom;
 
 @Command(
         name = "given-up",
@@ -128,7 +129,7 @@ public final class GivenUpCommand implements Callable<Integer> {
         }
         int length =
                 head.length < Records.LOG_OVERHEAD ? 0 : ByteBuffer.wrap(head).getInt(Records.SIZE_OFFSET);
-        byte[] rest = in.readNBytes(Math.clamp(length, 0, BatchBytes.MAX_BYTES));
+        byte[] rest = in.readNBytes(Math.clamp(length, 0, LetterRoom.MAX_STORED_BYTES));
         var bytes = ByteBuffer.allocate(head.length + rest.length)
                 .put(head)
                 .put(rest)

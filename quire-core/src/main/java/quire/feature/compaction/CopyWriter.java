@@ -194,7 +194,10 @@ final class CopyWriter {
             addMarker(FILLER, source.baseOffset() - 1, source.leaderEpoch(), entries);
         }
         baseOffset = source.baseOffset();
-        append(Objects.requireNonNull(format.select(source, _ -> true, baseOffset, BatchBytes.MAX_BYTES)), entries);
+        append(
+                Objects.requireNonNull(
+                        format.select(source, _ -> true, baseOffset, Math.max(BatchBytes.MAX_BYTES, source.length()))),
+                entries);
     }
 
     private void leaveOthersOver(BatchBytes source, BitSet kept) {

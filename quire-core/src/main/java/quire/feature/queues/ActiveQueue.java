@@ -30,6 +30,7 @@ final class ActiveQueue {
     final Deliveries deliveries;
     final Verdicts verdicts;
     final UpdateWriter writer = new UpdateWriter(this);
+    final OverdueLetters overdue = new OverdueLetters(this);
 
     /** Null for a share group's queue. */
     final @Nullable SqsQueue sqs;
@@ -39,9 +40,6 @@ final class ActiveQueue {
 
     /** Belongs to {@link WorkerIsolation}. */
     long nextIsolationTick;
-
-    /** See {@link OverdueLetters}. */
-    long overdueBefore;
 
     private final Set<QueueWorker> workers = new LinkedHashSet<>(2);
 
@@ -271,8 +269,7 @@ final class ActiveQueue {
             }
         }
         if (committed.hasDying()) {
-            deadLetters = Objects.requireNonNullElseGet(deadLetters, () -> new DeadLetters(this));
-            deadLetters.buryIfDue(piece);
+            deadLetters().buryIfDue(piece);
         }
         serveLine();
         if (!workers.isEmpty()) {
@@ -357,6 +354,13 @@ final class ActiveQueue {
                 deadLetters != null && committed.hasDying() ? deadLetters.problem() : "",
                 delayReader != null && deliveries.needsSweeps() ? delayReader.problem() : "",
                 bucket != null && bucket.isSilent() ? "its oldest messages wait for the bucket" : "");
+    }
+
+    DeadLetters deadLetters() {
+        if (deadLetters == null) {
+            deadLetters = new DeadLetters(this);
+        }
+        return deadLetters;
     }
 
     DelayReader delayReader() {

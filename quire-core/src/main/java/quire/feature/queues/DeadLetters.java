@@ -16,6 +16,8 @@ import quire.model.Headroom;
 import quire.model.StepFailedException;
 import quire.model.Ticks;
 import quire.model.entry.BatchBytes;
+import quire.model.entry.LetterRoom;
+import quire.model.metadata.Quota;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 import quire.spi.PeerCalls;
@@ -68,7 +70,7 @@ final class DeadLetters {
         // The log takes none of a tenant's entries now, but retention can free nothing until these have committed.
         if (queue.led.log().headroom() == Headroom.EXHAUSTED
                 && queue.deliveries.hasChanged()
-                && queue.committed.firstDyingOffset() < queue.overdueBefore) {
+                && queue.overdue.includes(queue.committed.firstDyingOffset())) {
             queue.writer.writeNow();
         }
         if (isBurying
@@ -145,6 +147,11 @@ final class DeadLetters {
         });
     }
 
+    /** Whether the group names a dead-letter topic that can take none of this queue's letters. */
+    boolean lacksTopic() {
+        return !queue.deliveries.settings().deadLetterTopic().isEmpty() && target() == null;
+    }
+
     /** Null unless the group has a dead-letter topic that can take this queue's letters. */
     private @Nullable Topic target() {
         return node.catalog().topic(queue.deliveries.settings().deadLetterTopic()) instanceof Topic topic
@@ -173,7 +180,8 @@ final class DeadLetters {
                 queue.group,
                 settings.hasShortNames(),
                 settings.readsCommitted(),
-                target);
+                target,
+                node.context.cluster().versions().allows(LetterRoom.FIRST_VERSION));
         long first = dying.getFirst().from();
         int bytes = READ_BYTES_PER_OFFSET
                 * Math.clamp(dying.getLast().to() - first, 1, MAX_READ_BYTES / READ_BYTES_PER_OFFSET);
@@ -195,7 +203,7 @@ final class DeadLetters {
 
     /** Only the first does. Later ones would use up the overdraft, and free nothing. */
     private boolean holdsRetentionBack(long offset) {
-        return offset < queue.overdueBefore && offset <= messages.firstOffset();
+        return queue.overdue.includes(offset) && offset <= messages.firstOffset();
     }
 
     /** A letter is part of no transaction, so it waits to say how its message's has ended. */
@@ -241,6 +249,13 @@ final class DeadLetters {
         return buried;
     }
 
+    private String capInWords() {
+        return node.catalog().topicOfPartition(queue.route.partitionId()) instanceof Topic topic
+                        && node.catalog().tenants().retentionCapMillis(topic) != Quota.UNLIMITED
+                ? ", until the tenant's retention-ms expires their messages"
+                : "";
+    }
+
     private void finish(List<Range> tried, @Nullable Throwable failure, long restMillis) {
         isBurying = false;
         long debtMillis = node.host instanceof QueueHost host ? host.debtMillis(queue.tenant) : 0;
@@ -249,7 +264,7 @@ final class DeadLetters {
         if (failure == null) {
             problem = "";
         } else {
-            problem = "dead letters wait: " + QueueNode.wordsFor(failure);
+            problem = "dead letters wait%s: %s".formatted(capInWords(), QueueNode.wordsFor(failure));
             fromOffset =
                     Math.max(beginsFurtherOn ? 0 : fromOffset, tried.getFirst().from() + 1);
             beginsFurtherOn = !beginsFurtherOn;

@@ -7,6 +7,7 @@ import quire.feature.queues.delivery.Timestamps;
 import quire.feature.queues.state.Range;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
+import quire.model.entry.LetterRoom;
 import quire.model.metadata.Topic;
 
 /** What queues need of the front end, since the core has no wall clock, no quotas on rates, and no codec for messages. */
@@ -15,9 +16,16 @@ public interface QueueHost {
      * Where dead letters come from, and where they go.
      *
      * @param readsCommitted whether an aborted message gets no letter. Otherwise its letter is marked.
+     * @param mayUseRoom whether every node takes a batch that needs the {@link LetterRoom}
      */
     record Postmark(
-            Topic source, int partition, String group, boolean hasShortNames, boolean readsCommitted, Topic target) {
+            Topic source,
+            int partition,
+            String group,
+            boolean hasShortNames,
+            boolean readsCommitted,
+            Topic target,
+            boolean mayUseRoom) {
         public int targetPartition() {
             return partition % target.partitionCount();
         }

@@ -20,7 +20,7 @@ public final class SqsTopics {
         return topic.settings().containsKey(TYPE);
     }
 
-    static boolean ownsRow(Topic topic, String group) {
+    public static boolean ownsRow(Topic topic, String group) {
         return isQueue(topic) && topic.name().equals(group);
     }
 

@@ -1,26 +1,45 @@
 package quire.feature.retention;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quire.feature.queues.OverdueLetters;
 import quire.model.Network;
 import quire.model.entry.Payload;
+import quire.model.entry.SealedPiece;
+import quire.model.metadata.Catalog;
 import quire.model.metadata.Topic;
 import quire.partition.Partition;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
 import quire.spi.NodeContext;
 
-/** Keeps retention from taking a message that awaits its dead letter. */
+/** Keeps retention from taking a message that awaits its dead letter, unless that is stuck and the operator's cap has passed. */
 record AwaitedLetters(NodeContext node, JournalContext journal, Network network) {
-    /** For a partition that is due. If so, there is nothing to search for. A dying offset may lie in a gap before its first message. */
-    boolean holdAllOf(Partition open) {
+    /** For a partition that is due. Null if there is nothing to search for. A dying offset may lie in a gap before its first message. */
+    @Nullable
+    RetentionLimits limitsToTrimBy(Partition open, Topic topic) {
+        if (!holdAllOf(open, false)) {
+            return RetentionLimits.of(topic, node.cluster().catalog());
+        }
+        RetentionLimits cap = RetentionLimits.capOf(topic, node.cluster().catalog());
+        long oldestMillis = open.piece().oldestRetained() instanceof SealedPiece earlier
+                ? earlier.oldestMillis()
+                : open.oldestMillis();
+        return oldestMillis < cap.oldestKeptMillis(journal.nowMillis()) && !holdAllOf(open, true) ? cap : null;
+    }
+
+    private boolean holdAllOf(Partition open, boolean isPastCap) {
         long start = open.firstMessageOffset();
-        return OverdueLetters.noteDueBefore(node, journal.id(), open.id(), start + 1) <= start;
+        return OverdueLetters.noteDueBefore(node, journal.id(), open.id(), start + 1, isPastCap) <= start;
     }
 
     /** Whether a trim that is due may be made. If not, the partition is trimmed up to that message instead, and stays due. */
-    boolean allowTrim(long pieceId, long startOffset, ControlLog log) {
-        long allowed = OverdueLetters.noteDueBefore(node, journal.id(), pieceId, startOffset);
+    boolean allowTrim(LimitCheck.Due<?> due, long startOffset, ControlLog log) {
+        long pieceId = due.pieceId();
+        Catalog catalog = node.cluster().catalog();
+        boolean isPastCap = catalog.topicOfPartition(pieceId) instanceof Topic topic
+                && !RetentionLimits.capOf(topic, catalog).keepsMoreThan(due.limits());
+        long allowed = OverdueLetters.noteDueBefore(node, journal.id(), pieceId, startOffset, isPastCap);
         if (allowed < startOffset
                 && journal.replica().state().partition(pieceId) instanceof Partition open
                 && open.firstRetainedOffset() < allowed) {

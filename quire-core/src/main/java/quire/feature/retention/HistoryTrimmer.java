@@ -1,5 +1,7 @@
 package quire.feature.retention;
 
+import static quire.feature.retention.TrimMessage.TrimQuery.NO_LIMIT;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,8 +66,9 @@ final class HistoryTrimmer {
                 .stillDue(decided)
                 .thenAccept(trims -> append(
                         trims.stream()
-                                .filter(trim -> letters.allowTrim(
-                                        trim.pieceId(), trim.remainder().startOffset(), log))
+                                .filter(due -> letters.allowTrim(
+                                        due, due.trim().remainder().startOffset(), log))
+                                .map(Due::trim)
                                 .toList(),
                         log));
     }
@@ -113,7 +116,8 @@ final class HistoryTrimmer {
         boolean isSizeJudged = query.keptBytes() == limits.bytes() && row.retainedBytes() > limits.bytes();
         var trim = new HistoryTrim(
                 open.id(), remainder, isSizeJudged ? open.bytesEver() : HistoryTrim.UNJUDGED, whole.bytes());
-        return new Due<>(open.id(), whole, trim);
+        var asked = new RetentionLimits(query.maxAgeMillis(), query.keptBytes() == NO_LIMIT ? NO_LIMIT : whole.bytes());
+        return new Due<>(open.id(), asked, trim);
     }
 
     void onFreed(PiecesFreed answer, ControlLog log) {

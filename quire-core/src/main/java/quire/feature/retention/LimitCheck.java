@@ -50,17 +50,15 @@ final class LimitCheck {
     }
 
     /** Gives none if no controller answers. Their partitions stay due. */
-    <T> CompletableFuture<List<T>> stillDue(List<Due<T>> decided) {
+    <T> CompletableFuture<List<Due<T>>> stillDue(List<Due<T>> decided) {
         if (decided.isEmpty()) {
             return WatchedFuture.completedFuture(List.of());
         }
         if (nextAnswer == null) {
             nextAnswer = new WatchedFuture<>();
         }
-        return nextAnswer.thenApply(isCurrent -> decided.stream()
-                .filter(due -> isCurrent && isAllowed(due))
-                .map(Due::trim)
-                .toList());
+        return nextAnswer.thenApply(isCurrent ->
+                decided.stream().filter(due -> isCurrent && isAllowed(due)).toList());
     }
 
     private boolean isAllowed(Due<?> due) {

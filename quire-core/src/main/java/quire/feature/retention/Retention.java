@@ -180,8 +180,8 @@ public final class Retention implements JournalPart {
                 continue;
             }
             earlier.free(partition, node.part(journal.id(), BackupPart.class));
-            if (schedule.trimDueMillis(partition) <= now && !letters.holdAllOf(partition)) {
-                RetentionLimits limits = RetentionLimits.of(topic, catalog);
+            if (schedule.trimDueMillis(partition) <= now
+                    && letters.limitsToTrimBy(partition, topic) instanceof RetentionLimits limits) {
                 if (partition.piece().oldestRetained() == null) {
                     TrimPoint point = TrimPoint.by(replica, partition, partition.startOffset(), limits, now);
                     if (!point.needsBucket(replica, node.evicted())) {
@@ -252,7 +252,8 @@ public final class Retention implements JournalPart {
     private CompletableFuture<Outcome> commit(CompletableFuture<List<Due<Payload.Trim>>> located, ControlLog log) {
         return located.thenComposeAsync(limitCheck::stillDue, node.engine())
                 .thenApply(trims -> trims.stream()
-                        .filter(trim -> letters.allowTrim(trim.partitionId(), trim.startOffset(), log))
+                        .filter(due -> letters.allowTrim(due, due.trim().startOffset(), log))
+                        .map(Due::trim)
                         .toList())
                 .thenCompose(trims -> trims.isEmpty()
                         ? WatchedFuture.completedFuture(Outcome.OK)

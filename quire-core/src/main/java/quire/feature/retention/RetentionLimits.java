@@ -15,8 +15,16 @@ record RetentionLimits(long ageMillis, long bytes) {
                 ? catalog.tenants().retentionMillis(topic)
                 : catalog.tenants().retentionCapMillis(topic);
         return new RetentionLimits(
-                age < 0 || age > NO_LIMIT / 4 ? NO_LIMIT : age,
-                !deletes || topic.retentionBytes() < 0 ? NO_LIMIT : topic.retentionBytes());
+                ageOrNoLimit(age), !deletes || topic.retentionBytes() < 0 ? NO_LIMIT : topic.retentionBytes());
+    }
+
+    /** The operator's alone, without the topic's own. */
+    static RetentionLimits capOf(Topic topic, Catalog catalog) {
+        return new RetentionLimits(ageOrNoLimit(catalog.tenants().retentionCapMillis(topic)), NO_LIMIT);
+    }
+
+    private static long ageOrNoLimit(long millis) {
+        return millis < 0 || millis > NO_LIMIT / 4 ? NO_LIMIT : millis;
     }
 
     boolean keepsMoreThan(RetentionLimits other) {

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
-import quire.model.entry.BatchBytes;
+import quire.model.entry.LetterRoom;
 import quire.storage.disk.Disk;
 
 /** Reads a data file's valid records in order, stepping over whatever lies between them. */
@@ -74,7 +74,7 @@ public final class LogRecordScanner {
 
     /** Spares the checksumming of megabytes at every byte of a damaged stretch: only a state can be huge. */
     private boolean isPlausible(int length) {
-        return length <= LogRecord.BATCH_HEADER_BYTES + BatchBytes.MAX_BYTES
+        return length <= LogRecord.BATCH_HEADER_BYTES + LetterRoom.MAX_STORED_BYTES
                 || window.get(index() + LogRecord.KIND_AT) == LogRecord.Kind.INSTALL.code()
                 || window.get(index() + LogRecord.KIND_AT) == LogRecord.Kind.CONTROL.code();
     }

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.entry.BatchBytes;
+import quire.model.entry.LetterRoom;
 import quire.storage.StoreConfig;
 import quire.storage.disk.SimulatedDisk;
 
@@ -25,7 +26,7 @@ class LargestBatchTest {
     LargestBatchTest() throws IOException {
         journal.produce(0, 100);
         neighbour.produce(0, 100);
-        journal.produce(0, BatchBytes.MAX_BYTES - BatchBytes.HEADER_BYTES);
+        journal.produce(0, LetterRoom.MAX_STORED_BYTES - BatchBytes.HEADER_BYTES);
         for (int i = 0; i < 8; i++) {
             journal.produce(0, 100_000);
             neighbour.produce(0, 100_000);

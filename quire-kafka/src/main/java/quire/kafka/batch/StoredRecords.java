@@ -81,7 +81,7 @@ public final class StoredRecords implements BatchFormat.Records {
 
     @Override
     public BatchFormat.Builder beginBatch(long baseOffset) {
-        return new CleanedBatchBuilder(batch, baseOffset, timestamp(), BatchBytes.MAX_BYTES);
+        return new CleanedBatchBuilder(batch, baseOffset, timestamp(), Math.max(BatchBytes.MAX_BYTES, batch.length()));
     }
 
     BatchBytes batch() {

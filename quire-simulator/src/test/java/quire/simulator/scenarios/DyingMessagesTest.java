@@ -45,6 +45,69 @@ class DyingMessagesTest extends QueueStory {
         assertThat(jobs.startOffset()).isEqualTo(3);
     }
 
+    /** The topic's own, shorter retention neither gives the letter up sooner nor hides the cap. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOperatorsCapOutranksALetterWhoseTopicIsMissing(boolean hasMoved) {
+        rejectTheSecond();
+        if (hasMoved) {
+            move();
+        }
+        capRetention(40_000);
+        retainBriefly();
+        cluster.runFor(ofSeconds(20));
+        jobs.fill(1);
+        assertThat(jobs.startOffset()).isOne();
+        assertThat(describe().problem()).contains("retention-ms");
+
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(jobs.startOffset()).isEqualTo(4);
+        assertThat(describe().totals()).isEqualTo(new Totals(0, 0, 0, 4));
+    }
+
+    @Test
+    void theCapWaitsAMinuteForALetterThatIsRefused() {
+        createLetters();
+        limitTo(200);
+        rejectTheSecond();
+        capRetention(1000);
+
+        cluster.runFor(ofSeconds(55));
+        assertThat(jobs.startOffset()).isOne();
+        cluster.runFor(ofSeconds(15));
+
+        assertThat(jobs.startOffset()).isEqualTo(3);
+        assertThat(describe().totals()).isEqualTo(new Totals(0, 0, 0, 3));
+    }
+
+    @Test
+    void theCapTakesNoMessageWhoseLetterCanBeWritten() {
+        createLetters();
+        limitTo(1000);
+        rejectTheSecond();
+        cluster.runFor(ofSeconds(100));
+
+        capRetention(1000);
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(describe().totals()).isEqualTo(new Totals(0, 1, 0, 2));
+    }
+
+    @Test
+    void withoutACapRetentionWaitsForGood() {
+        rejectTheSecond();
+        retainBriefly();
+
+        cluster.runFor(ofSeconds(100));
+
+        assertThat(jobs.startOffset()).isOne();
+    }
+
+    private void capRetention(long millis) {
+        cluster.administer(new TenantCommand.SetQuotas(jobs.topic().tenant(), Map.of(Quota.RETENTION_MS, millis)));
+    }
+
     @Test
     void letterPassesTheQuotaOnceRetentionWaitsForIt() {
         SimulatedPartition letters = createLetters();

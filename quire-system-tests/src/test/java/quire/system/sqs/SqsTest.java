@@ -186,6 +186,24 @@ class SqsTest {
     }
 
     @Test
+    void aKafkaProducersRecordKeepsItsIdAndItsTimeAsADeadLetter() {
+        TestQueue dead = TestQueue.create(sqs, "foreign-dead");
+        TestQueue queue = TestQueue.create(sqs, "foreign", "RedrivePolicy", dead.redrivePolicy(1));
+        try (var producer =
+                new KafkaProducer<>(CLUSTER.clientSettings(), new ByteArraySerializer(), new ByteArraySerializer())) {
+            producer.send(new ProducerRecord<>("acme.foreign", 0, 1234L, null, "job".getBytes(UTF_8)));
+        }
+        Message message = queue.receiveOne(20);
+        queue.hide(message, 0);
+        assertThat(queue.receive(0)).isEmpty();
+
+        Message letter = dead.receiveOne(20);
+
+        assertThat(letter.messageId()).isEqualTo(message.messageId());
+        assertThat(letter.attributesAsStrings()).containsEntry("SentTimestamp", "1234");
+    }
+
+    @Test
     void messagesKeepComingWhileTheirDeadLetterQueueIsGone() {
         TestQueue dead = TestQueue.create(sqs, "gone-dead");
         TestQueue queue =

@@ -8,16 +8,19 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import quire.feature.queues.QueueHost;
+import quire.feature.queues.SqsTopics;
 import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.OffsetMap;
 import quire.feature.queues.state.Range;
 import quire.kafka.batch.BatchRewriter;
 import quire.kafka.batch.MessageCopies;
 import quire.kafka.batch.MessageWalk;
+import quire.kafka.batch.StoredRecords;
 import quire.kafka.names.Namespace;
 import quire.model.StepFailedException;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
+import quire.model.entry.LetterRoom;
 
 /** Copies dying messages, with their keys, values and headers, into one batch that their dead-letter topic can take. */
 final class DeadLetterBatch {
@@ -25,9 +28,6 @@ final class DeadLetterBatch {
 
     /** Each batch of letters inflates its source from the start, so that must take few of them. */
     private static final int MAX_INFLATED_BYTES = 8 << 20;
-
-    /** Room for the headers that a letter gains, with the longest names. */
-    private static final int POSTMARK_BYTES = 4 << 10;
 
     private final QueueHost.Postmark postmark;
     private final Namespace names;
@@ -50,14 +50,25 @@ final class DeadLetterBatch {
         try {
             return MessageCopies.fitting(codec, compression -> copy(messages, codec, compression));
         } catch (RecordTooLargeException _) {
-            throw new StepFailedException("a message is too large for the dead-letter topic's max.message.bytes");
+            throw new StepFailedException(whyTooLarge());
         }
+    }
+
+    private String whyTooLarge() {
+        if (postmark.target().largestBatchBytes() < BatchBytes.MAX_BYTES) {
+            return "a message is too large for the dead-letter topic's max.message.bytes";
+        }
+        return postmark.mayUseRoom()
+                ? "compressed anew, a message is larger than any batch may be"
+                : "the largest messages have room for their letters only once the upgrade is finalised";
     }
 
     /** It ends before a message of another codec, so that each fits its own topic again when it is redriven. */
     private QueueHost.Letters copy(MessageWalk messages, CompressionType codec, Compression compression) {
         // A lower limit of the topic's own doesn't count, since it would only keep the message from being saved.
-        int maxBytes = Math.min(postmark.target().largestBatchBytes() + POSTMARK_BYTES, BatchBytes.MAX_BYTES);
+        int maxBytes = Math.min(
+                postmark.target().largestBatchBytes() + LetterRoom.BYTES,
+                postmark.mayUseRoom() ? LetterRoom.MAX_STORED_BYTES : BatchBytes.MAX_BYTES);
         OffsetMap<Fate> copied = new OffsetMap<>();
         try (var letters = new MessageCopies(compression, nowMillis, maxBytes, DeadLetterHeaders.PREFIX)) {
             long endOffset = messages.visit(causes.firstOffsetOr(0), (batch, message) -> {
@@ -68,7 +79,9 @@ final class DeadLetterBatch {
                     if (BatchRewriter.codecOf(batch) != codec || !hasRoom(letters, message.sizeBytes())) {
                         return false;
                     }
-                    letters.add(message, headersFor(offset, cause.value(), aborts.cover(batch)));
+                    List<Map.Entry<String, String>> headers = sqsHeadersFor(message);
+                    headers.addAll(headersFor(offset, cause.value(), aborts.cover(batch)));
+                    letters.add(message, headers);
                     copied.add(offset, offset + 1, Fate.DEAD_LETTERED);
                 }
                 return causes.firstAfter(offset) != null;
@@ -86,6 +99,12 @@ final class DeadLetterBatch {
         return letters.count() == 0
                 || (letters.compressedBytes() + bytes <= USUAL_BYTES
                         && letters.sizeBytes() + bytes <= MAX_INFLATED_BYTES);
+    }
+
+    private List<Map.Entry<String, String>> sqsHeadersFor(StoredRecords message) {
+        return SqsTopics.ownsRow(postmark.source(), postmark.group())
+                ? SqsHeaders.impliedFor(message, postmark.source())
+                : new ArrayList<>();
     }
 
     private List<Map.Entry<String, String>> headersFor(long offset, Range cause, boolean isAborted) {

@@ -3,6 +3,7 @@ package quire.kafka.api.queue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import io.netty.buffer.Unpooled;
@@ -47,6 +48,7 @@ import quire.kafka.batch.StoredRecords;
 import quire.model.entry.Abort;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
+import quire.model.entry.LetterRoom;
 import quire.model.metadata.Topic;
 
 /** Whatever Produce admits, a queue can cut down for a worker and copy to a dead letter. */
@@ -85,7 +87,7 @@ class ExtremeBatchesTest {
         SimpleRecord[] messages = IntStream.range(0, compresses ? 100 : 8)
                 .mapToObj(i -> new SimpleRecord(compresses ? new byte[120_000] : noise(120_000 + i)))
                 .toArray(SimpleRecord[]::new);
-        var postmark = new QueueHost.Postmark(JOBS, 0, "acme.workers", false, false, FAILED);
+        var postmark = new QueueHost.Postmark(JOBS, 0, "acme.workers", false, false, FAILED, true);
 
         QueueHost.Letters first = new DeadLetterBatch(
                         postmark, List.of(new Range(0, 100, Fate.REJECTED, 1, 0)), Aborts.NONE, 1)
@@ -113,6 +115,27 @@ class ExtremeBatchesTest {
 
         assertThat(batch.length()).isEqualTo(BatchBytes.USUAL_MAX_BYTES);
         assertThat(headersOfOnlyMessage(letterOfFirst(batch))).isEqualTo(6);
+    }
+
+    @Test
+    void soHasTheLargestThatAnyTopicTakesOnceEveryNodeCanStoreItsLetter() {
+        BatchBytes batch = batchOf(CompressionType.NONE, new SimpleRecord(noise(BatchBytes.MAX_BYTES - 74)));
+        Topic roomy = FAILED.withRoomForAnyBatch();
+
+        assertThat(batch.length()).isEqualTo(BatchBytes.MAX_BYTES);
+        assertThat(letterOfFirst(batch, new QueueHost.Postmark(JOBS, 0, "acme.g", false, false, roomy, true))
+                        .length())
+                .isBetween(BatchBytes.MAX_BYTES, LetterRoom.MAX_STORED_BYTES);
+        assertThatThrownBy(() ->
+                        letterOfFirst(batch, new QueueHost.Postmark(JOBS, 0, "acme.g", false, false, roomy, false)))
+                .hasMessageContaining("finalised");
+    }
+
+    private static BatchBytes letterOfFirst(BatchBytes batch, QueueHost.Postmark postmark) {
+        return requireNonNull(
+                new DeadLetterBatch(postmark, List.of(new Range(0, 1, Fate.REJECTED, 1, 0)), Aborts.NONE, 1)
+                        .build(new MessageWalk(List.of(batch)))
+                        .batch());
     }
 
     @ParameterizedTest
@@ -208,7 +231,7 @@ class ExtremeBatchesTest {
     }
 
     private static QueueHost.Letters buryFirst(BatchBytes batch, Aborts aborts, boolean readsCommitted) {
-        var postmark = new QueueHost.Postmark(JOBS, 0, "acme.workers", false, readsCommitted, FAILED);
+        var postmark = new QueueHost.Postmark(JOBS, 0, "acme.workers", false, readsCommitted, FAILED, true);
         return new DeadLetterBatch(postmark, List.of(new Range(0, 1, Fate.REJECTED, 1, 0)), aborts, 1)
                 .build(new MessageWalk(List.of(batch)));
     }
