@@ -130,9 +130,9 @@ public final class Blueprint {
         return this;
     }
 
-    /** Its nodes run the last release, and so it stays at that release's cluster version. */
-    public Blueprint unfinalised() {
-        build = new Build("last", Build.THIS.oldest(), Build.THIS.newest() - 1);
+    /** Its nodes run an earlier release, and so it stays at that release's cluster version. */
+    public Blueprint unfinalisedAt(int version) {
+        build = new Build("last", Build.THIS.oldest(), version);
         return this;
     }
 

@@ -128,7 +128,7 @@ class ExpiryAndBackupsTest {
 
     @Test
     void beforeTheUpgradeIsFinalisedBackupsHoldWhatHasExpired() {
-        SimulatedCluster old = start(SimulatedCluster.withNodes(3).unfinalised());
+        SimulatedCluster old = start(SimulatedCluster.withNodes(3).unfinalisedAt(2));
         keeping(old, 5).produce("the first order").awaitAcknowledged();
         old.runFor(ofSeconds(30));
 

@@ -5,7 +5,7 @@ package quire.simulator;
  *
  * @param checksAfterLosses whether the {@link AfterLossWatch} is on, and producers start afresh after a loss
  * @param allFeatures moves, a bucket with backups, compaction, queues, transactions and reads from followers, all at once
- * @param lastRelease whether the cluster starts at the last release's cluster version
+ * @param lastRelease whether the cluster starts at an earlier release's cluster version
  * @param earlyLoss whether a journal loses acknowledged messages before the usual faults begin
  * @param frontEnd whether the nodes have front ends, and clients that send them Kafka's bytes. Seeds from {@link #FIRST_FRONT_END_SEED} on do.
  * @param sqs whether two topics are SQS queues, with clients. Seeds from {@link #FIRST_SQS_SEED} on have them.

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.metadata.AdminCommand;
+import quire.model.metadata.Build;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Topic;
 
@@ -94,7 +95,7 @@ final class Schedule {
             blueprint.catchUpBytesPerSecond(dice.between(20_000_000, 200_000_000));
         }
         if (extras.lastRelease()) {
-            blueprint.unfinalised();
+            blueprint.unfinalisedAt(new RandomStream(blueprint.seed, "release").nextInt(Build.THIS.oldest(), Build.THIS.newest()));
         }
     }
 

@@ -127,7 +127,7 @@ class ClusterHoldingsTest {
     void beforeTheFinalisationADeadNodesGroupsCountUntilAnotherHasLoadedThemToo() {
         var isLoaded = new AtomicBoolean();
         SimulatedCluster pooled =
-                SimulatedCluster.withNodes(4).pool(1, 1).unfinalised().start();
+                SimulatedCluster.withNodes(4).pool(1, 1).unfinalisedAt(2).start();
         List<GroupHoldings> others = killCoordinatorOfTenGroups(pooled, isLoaded);
 
         pooled.runFor(ofSeconds(60));

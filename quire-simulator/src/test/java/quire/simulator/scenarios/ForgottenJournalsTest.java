@@ -106,7 +106,7 @@ class ForgottenJournalsTest {
     @Test
     void movesFromBeforeTheFinalisationAreCountedAtIt() {
         var story = new CleanedOnAddedNodes(
-                SimulatedCluster.withNodes(3).unfinalised().start());
+                SimulatedCluster.withNodes(3).unfinalisedAt(2).start());
         story.grown.giveNewNodes(Build.THIS);
         for (SimulatedNode node : story.grown.nodes()) {
             node.install(Build.THIS);
@@ -210,7 +210,7 @@ class ForgottenJournalsTest {
 
     @Test
     void aPartitionWithNoFirstPieceKeepsItsMessagesBeforeTheClusterIsFinalised() {
-        SimulatedCluster grown = SimulatedCluster.withNodes(3).unfinalised().start();
+        SimulatedCluster grown = SimulatedCluster.withNodes(3).unfinalisedAt(2).start();
         SimulatedPartition orders = grown.createPartition("acme.orders");
         grown.healAndSettle();
         Runnable rollBack = grown.backUpControllers();

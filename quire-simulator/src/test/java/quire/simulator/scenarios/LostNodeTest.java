@@ -135,7 +135,7 @@ class LostNodeTest extends OneJournalStory {
     /** The node that stays down has only ever run the last release, so the upgrade can't be finalised first. */
     @Test
     void theWordNeedsANewControllerButNoFinalisation() {
-        var story = new OneJournalStory(SimulatedCluster.withNodes(6).unfinalised()) {};
+        var story = new OneJournalStory(SimulatedCluster.withNodes(6).unfinalisedAt(2)) {};
         SimulatedCluster old = story.cluster;
         story.orders.produce("paid").awaitAcknowledged();
         story.c.kill();

@@ -201,7 +201,7 @@ class ParkedMessagesTest extends QueueStory {
     }
 
     private void startBeforeFinalising() {
-        startOn(SimulatedCluster.withNodes(4).unfinalised());
+        startOn(SimulatedCluster.withNodes(4).unfinalisedAt(2));
         configure(QueueSettings.MAX_DELIVERIES, "1");
         failThree();
     }

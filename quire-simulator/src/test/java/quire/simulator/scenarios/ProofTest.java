@@ -91,7 +91,7 @@ class ProofTest extends TieringStory {
 
     @Test
     void beforeTheUpgradeIsFinalisedAnUploadThatCannotBeReadBackDoesNotCount() {
-        var old = new TieringStory(SimulatedCluster.withNodes(6).unfinalised(), ofSeconds(60)) {};
+        var old = new TieringStory(SimulatedCluster.withNodes(6).unfinalisedAt(2), ofSeconds(60)) {};
         old.bucket.inject(Fault.PUT_FORGOTTEN, 1);
         old.orders.produce("paid").awaitAcknowledged();
         old.cluster.runFor(ofSeconds(10));
@@ -104,7 +104,7 @@ class ProofTest extends TieringStory {
 
     @Test
     void anObjectFromBeforeTheMarkIsReadWholeBeforeItsEviction() {
-        var old = new TieringStory(SimulatedCluster.withNodes(6).unfinalised(), ofSeconds(60)) {};
+        var old = new TieringStory(SimulatedCluster.withNodes(6).unfinalisedAt(2), ofSeconds(60)) {};
         List<String> texts = new ArrayList<>(old.orders.fill(100));
         old.awaitUploaded();
         String damaged = old.objects().getFirst();

@@ -87,7 +87,7 @@ class SqsInFlightTest extends QueueStory {
 
     @Test
     void theRoomOfAShareGroupsEarlierMovesComesBackWhenTheUpgradeIsFinalised() {
-        startOn(SimulatedCluster.withNodes(3).pool(2, 0).unfinalised());
+        startOn(SimulatedCluster.withNodes(3).pool(2, 0).unfinalisedAt(2));
         jobs.produce(new Attempt.Content("jobs", 997, -1, -1)).awaitAcknowledged();
         assertThat(take(worker, 1000)).hasSize(1000);
         assertThat(say(999, 1000, Acknowledgement.Type.ACCEPT)).isEqualTo(QueueResult.OK);
