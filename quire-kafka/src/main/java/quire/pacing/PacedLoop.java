@@ -1,5 +1,7 @@
 package quire.pacing;
 
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.function.Consumer;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -20,21 +22,54 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
     private static final long TASK_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     private final Pace pace;
+    private final Consumer<Throwable> onFailure;
     private boolean wasPaced;
     private long endedNanos;
 
-    public PacedLoop(String threadName, Pace pace) {
-        this(null, new ThreadPerTaskExecutor(new DefaultThreadFactory(threadName, true)), pace);
+    /** @param onFailure gets whatever a task throws. Netty would only log that, and for a scheduled task not even so */
+    public PacedLoop(String threadName, Pace pace, Consumer<Throwable> onFailure) {
+        this(null, new ThreadPerTaskExecutor(new DefaultThreadFactory(threadName, true)), pace, onFailure);
     }
 
-    public PacedLoop(@Nullable IoEventLoopGroup group, Executor threads, Pace pace) {
+    public PacedLoop(@Nullable IoEventLoopGroup group, Executor threads, Pace pace, Consumer<Throwable> onFailure) {
         super(group, threads, Transport.BEST.io());
         this.pace = pace;
+        this.onFailure = onFailure;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        super.execute(guarded(task));
+    }
+
+    @Override
+    public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+        return super.schedule(guarded(task), delay, unit);
+    }
+
+    @Override
+    public ScheduledFuture<?> scheduleAtFixedRate(Runnable task, long delay, long period, TimeUnit unit) {
+        return super.scheduleAtFixedRate(guarded(task), delay, period, unit);
+    }
+
+    @Override
+    public ScheduledFuture<?> scheduleWithFixedDelay(Runnable task, long delay, long pause, TimeUnit unit) {
+        return super.scheduleWithFixedDelay(guarded(task), delay, pause, unit);
+    }
+
+    private Runnable guarded(Runnable task) {
+        return () -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                onFailure.accept(e);
+            }
+        };
     }
 
     /** Another loop at the same pace, which ends with this one. */
     public PacedLoop newHelper(String threadName) {
-        var helper = new PacedLoop(threadName, pace);
+        var helper = new PacedLoop(threadName, pace, onFailure);
         terminationFuture().addListener(_ -> helper.shutdownGracefully(0, 0, TimeUnit.SECONDS));
         return helper;
     }

@@ -1,5 +1,9 @@
 package quire.pacing;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.List;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +17,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class PacedLoopTest {
-    private final PacedLoop loop = new PacedLoop("paced", new Pace.Fixed(Duration.ofDays(1)));
+    private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+    private final PacedLoop loop = new PacedLoop("paced", new Pace.Fixed(Duration.ofDays(1)), failures::add);
     private final Thread thread =
             CompletableFuture.supplyAsync(Thread::currentThread, loop).join();
 
@@ -70,5 +75,26 @@ class PacedLoopTest {
         stop();
 
         assertThat(helper.awaitTermination(60, SECONDS)).isTrue();
+    }
+
+    @Test
+    void whatAnyKindOfTaskThrowsIsReportedByTheLoopAndByItsHelpers() throws InterruptedException {
+        var owner = new PacedLoop("owner", Pace.NO_RESTS, failures::add);
+        var failure = new OutOfMemoryError("Direct buffer memory");
+        Runnable failing = () -> {
+            throw failure;
+        };
+        try {
+            for (PacedLoop each : List.of(owner, owner.newHelper("helper"))) {
+                each.execute(failing);
+                var _ = each.schedule(failing, 1, TimeUnit.MILLISECONDS);
+                var _ = each.scheduleWithFixedDelay(failing, 0, 1, TimeUnit.DAYS);
+                for (int task = 0; task < 3; task++) {
+                    assertThat(failures.poll(30, TimeUnit.SECONDS)).isSameAs(failure);
+                }
+            }
+        } finally {
+            owner.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
     }
 }

@@ -105,7 +105,7 @@ final class EngineHost implements Host {
         this.fatalErrors = fatalErrors;
         this.plan = ThreadPlan.of(config.settings());
         this.hints = new SchedulerHints(plan.cores());
-        this.loop = new PacedLoop("engine", plan.pace());
+        this.loop = new PacedLoop("engine", plan.pace(), fatalErrors::onFailure);
         this.catalogFile = new CatalogFile(config.data(), "catalog");
         this.amendmentsFile = new CatalogFile(config.data(), "amendments");
         this.engineThread = fatalErrors.guard(loop);
@@ -118,6 +118,7 @@ final class EngineHost implements Host {
         long heapBytes = Runtime.getRuntime().maxMemory();
         long maxDiskBytes = config.settings().get(Settings.DISK_MAX_BYTES);
         this.bucketHost = NodeBucket.open(config, heapBytes, () -> threads("tier", TIER_THREADS));
+        long mostQueuedBytes = DirectMemory.ofThisProcess(StoreConfig.sizedFor(config.id(), heapBytes).cacheBytes(), bucketHost != null).queuedBytes();
         var random = new SecureRandom();
         var storeThreads = new StoreThreads(engineThread, threads("flusher", 1), threads("storage", 1));
         this.store = LogStore.open(
@@ -137,7 +138,7 @@ final class EngineHost implements Host {
         this.receiver =
                 new PeerReceiver(config, this::broker, engineThread, store, controllersFile, eraAtStart, fatalErrors);
         this.links = new PeerLinks(
-                loop, plan.hotLoops(), self, config.address(), config.bindHost(), tls, config.controllers(), receiver);
+                loop, plan.hotLoops(), mostQueuedBytes, self, config.address(), config.bindHost(), tls, config.controllers(), receiver);
         this.versionFile = new ClusterVersionFile(config.data());
         links.greeter().hearOf(controllersFile.known());
         Settings settings = config.settings();

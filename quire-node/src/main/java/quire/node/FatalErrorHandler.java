@@ -40,15 +40,19 @@ final class FatalErrorHandler {
         }
         try {
             task.run();
-        } catch (NewerFormatException e) {
-            halt(String.valueOf(e.getMessage()));
         } catch (RuntimeException | Error e) {
-            if (stopped) {
-                LOG.debug("A task was cut short by the node's stop", e);
-                return;
-            }
-            LOG.error("Unexpected failure on thread {}", Thread.currentThread().getName(), e);
-            halt("stopping after an internal error (" + e + "); it is safe to start the node again");
+            onFailure(e);
+        }
+    }
+
+    void onFailure(Throwable failure) {
+        if (failure instanceof NewerFormatException) {
+            halt(String.valueOf(failure.getMessage()));
+        } else if (stopped) {
+            LOG.debug("A task was cut short by the node's stop", failure);
+        } else {
+            LOG.error("Unexpected failure on thread {}", Thread.currentThread().getName(), failure);
+            halt("stopping after an internal error (" + failure + "); it is safe to start the node again");
         }
     }
 

@@ -30,9 +30,6 @@ final class NodeBucket {
     private static final int MAX_OBJECT_BYTES = 64 << 20;
     private static final long MAX_MEMORY_BYTES = 1L << 30;
 
-    /** What requests, replies and links have been seen to take off the heap with messages of 8 MB, however small the heap, and a third more. */
-    private static final long OTHERS_DIRECT_BYTES = 256 << 20;
-
     private static final int MIN_SECRET_BYTES = 16;
     private static final int MAX_SECRET_BYTES = 4096;
 
@@ -64,17 +61,11 @@ final class NodeBucket {
                         Math.min(MAX_MEMORY_BYTES, heapBytes / 8),
                         1000L * BACKUPS_KEPT * settings.get(Settings.BUCKET_UPLOAD_SECONDS),
                         settings.get(Settings.BUCKET_SAMPLE_BLOCKS),
-                        directBytes(heapBytes)),
+                        DirectMemory.bucketBytes(heapBytes)),
                 worker.get(),
                 new Random(),
                 System::currentTimeMillis,
                 () -> secret);
-    }
-
-    /** As much as all uploads take together, if the JVM's limit, which is the heap's size, leaves that. */
-    private static long directBytes(long heapBytes) {
-        long share = Math.clamp((heapBytes - OTHERS_DIRECT_BYTES) / 2, heapBytes / 16, heapBytes / 4);
-        return Math.min(share, 2 * MAX_MEMORY_BYTES);
     }
 
     /** Any bytes will do. A line end after them is left out, since editors and secret stores add and drop those. */

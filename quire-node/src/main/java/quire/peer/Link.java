@@ -20,6 +20,7 @@ import quire.protocol.MessageCodec;
 final class Link {
     private static final int REDIAL_MILLIS = 100;
     private static final int MAX_BYTES_WHILE_DIALLING = 4 << 20;
+    private static final int MAX_BYTES_WHILE_SHORT = 1 << 20;
     private static final int FLUSH_BYTES = 256 << 10;
 
     /** A dying process may close its connections a moment before its listening socket. */
@@ -85,6 +86,15 @@ final class Link {
         }
     }
 
+    /** The pacer writes parts of frames, so nothing may pass it on the connection that this link uses. */
+    void sendOn(Channel connection, Message message) {
+        if (connection == channel) {
+            send(message);
+        } else {
+            links.writeAtOnce(connection, message);
+        }
+    }
+
     private void encode(Message message, int expectedBytes) {
         if (pending == null) {
             pending = links.buffers().take(expectedBytes + (expectedBytes < FLUSH_BYTES ? usualBytes : 0));
@@ -97,7 +107,16 @@ final class Link {
         return pending == null ? unencodedBytes : pending.readableBytes();
     }
 
+    /** In this process, for the other node to read. */
+    long queuedBytes() {
+        return pendingBytes()
+                + (channel == null ? 0 : Sockets.queuedBytes(channel) + (outlet == null ? 0 : outlet.waitingBytes()));
+    }
+
     private boolean hasRoom() {
+        if (links.isShortOfMemory() && queuedBytes() >= MAX_BYTES_WHILE_SHORT) {
+            return false;
+        }
         if (channel != null && !isMoving) {
             return channel.isWritable() && (outlet == null || outlet.hasRoom());
         }

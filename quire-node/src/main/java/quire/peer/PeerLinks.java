@@ -111,12 +111,19 @@ public final class PeerLinks implements Network {
     /** The connections of processes that have a running node's id, kept only to tell them so. */
     private final Map<Member, Channel> duplicates = new HashMap<>();
 
+    private final Pulses pulses = new Pulses();
+    private final long mostQueuedBytes;
+    private boolean isShortOfMemory;
     private Topology topology = Topology.EMPTY;
 
-    /** @param seeds the nodes whose addresses are known before any metadata is */
+    /**
+     * @param mostQueuedBytes on all links together
+     * @param seeds the nodes whose addresses are known before any metadata is
+     */
     public PeerLinks(
             PacedLoop loop,
             int hotLoopCount,
+long mostQueuedBytes,
             Member self,
             Address address,
             String bindHost,
@@ -125,6 +132,7 @@ public final class PeerLinks implements Network {
             Receiver receiver) {
         this.loop = loop;
         this.hotLoops = new HotLoops(loop, hotLoopCount);
+        this.mostQueuedBytes = mostQueuedBytes;
         this.self = self;
         this.seeds = Map.copyOf(seeds);
 
@@ -212,16 +220,26 @@ public final class PeerLinks implements Network {
 
     /** For the loop only, as is the next. */
     public void tick() {
+        pulses.tick();
         fullLinks.clear();
+        long queuedBytes = 0;
         for (Link[] lanes : links.values()) {
             for (Message.Lane lane : HEAVY_LANES) {
                 Link link = lanes[lane.ordinal()];
                 link.tick();
+                queuedBytes += link.queuedBytes();
                 if (link.isFull()) {
                     fullLinks.add(link.node);
                 }
             }
         }
+        // The rest is for what is sent before the next tick.
+        isShortOfMemory = queuedBytes > mostQueuedBytes / 4 * 3;
+    }
+
+    /** Links that aren't read then drop messages sooner, as when a whole zone goes silent. */
+    boolean isShortOfMemory() {
+        return isShortOfMemory;
     }
 
     @Override
@@ -233,18 +251,23 @@ public final class PeerLinks implements Network {
     public void reply(Member caller, Message message) {
         loop.execute(() -> {
             if (duplicates.get(caller) instanceof Channel channel) {
-                if (channel.isWritable()) {
-                    ByteBuf frame = channel.alloc().directBuffer();
-                    frames.write(out -> MessageCodec.write(message, out), frame);
-                    channel.writeAndFlush(frame, channel.voidPromise());
-                }
+                writeAtOnce(channel, message);
             } else {
                 send(caller.node(), message);
             }
         });
     }
 
-    private Link link(int node, Message.Lane lane) {
+    /** For a connection that no link writes to. */
+    void writeAtOnce(Channel channel, Message message) {
+        if (channel.isWritable()) {
+            ByteBuf frame = channel.alloc().directBuffer();
+            frames.write(out -> MessageCodec.write(message, out), frame);
+            channel.writeAndFlush(frame, channel.voidPromise());
+        }
+    }
+
+    Link link(int node, Message.Lane lane) {
         Link[] lanes = links.get(node);
         if (lanes == null) {
             lanes = new Link[LANES];
@@ -300,6 +323,7 @@ public final class PeerLinks implements Network {
             duplicates.put(greeting.from(), channel);
             channel.closeFuture().addListener(_ -> duplicates.remove(greeting.from(), channel));
         }
+        pulses.watch(channel, link(from, greeting.lane()));
     }
 
     /**

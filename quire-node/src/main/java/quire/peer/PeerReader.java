@@ -53,6 +53,11 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
     /** Set once the connection has left the engine's loop for the {@link HotLoop}. */
     private HotLoop.@Nullable Relay relay;
 
+    /** These two are written on the connection's loop, and read on the engine's. */
+    private volatile boolean hasPulse;
+
+    private volatile boolean hasRead;
+
     private final CompletableFuture<@Nullable Void> settled = new WatchedFuture<>();
 
     PeerReader(PeerLinks links, boolean isDialled, BiFunction<Channel, Greeting, Hearing> onGreeting) {
@@ -66,6 +71,13 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
         if (channel.pipeline().get(PeerReader.class) instanceof PeerReader reader) {
             reader.settled.thenRun(task);
         }
+    }
+
+    /** Whether nothing has been read since the last call, from a peer that sends {@link Pulses}. */
+    boolean takeSilence() {
+        boolean isSilent = hasPulse && !hasRead;
+        hasRead = false;
+        return isSilent;
     }
 
     @Override
@@ -88,6 +100,7 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
     protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
         Frames frames = relay == null ? links.frames() : relay.owner().frames;
         FrameBuffers buffers = relay == null ? links.buffers() : relay.owner().buffers;
+        hasRead = true;
         try {
             while (context.channel().isOpen() && in.isReadable()) {
                 int maxBytes = peer == null ? MAX_GREETING_BYTES : MessageCodec.MAX_BYTES;
@@ -180,7 +193,9 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
             }
             return;
         }
-        if (hearing == Hearing.EVERYTHING || message instanceof ControlMessage.Hello) {
+        if (Pulses.PULSE.equals(message)) {
+            hasPulse = true;
+        } else if (hearing == Hearing.EVERYTHING || message instanceof ControlMessage.Hello) {
             onEngine(bytes, () -> links.deliver(from, message));
         }
     }

@@ -40,12 +40,6 @@ public final class Sockets {
     /** After a cut, TCP backs off for as long again. A fresh connection notices the network's return much sooner. */
     private static final int UNACKNOWLEDGED_MILLIS = 3000;
 
-    /**
-     * When two nodes dial at once, each only reads one of the connections. If the other end vanishes in a cut or a power
-     * failure, nothing but a probe will ever show it, and the socket would stay open for good.
-     */
-    private static final int PROBE_SECONDS = 15;
-
     private static final WriteBufferWaterMark QUEUED_BYTES = new WriteBufferWaterMark(16 << 20, 32 << 20);
 
     private static final int CONGESTION_NAME_BYTES = 16;
@@ -145,11 +139,14 @@ public final class Sockets {
         PeerReadSizes.setUp(channel, tls != null);
         if (channel instanceof EpollSocketChannel) {
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
-            channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_SECONDS);
-            channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_SECONDS);
         }
         channel.pipeline().addLast(handler);
         open.add(channel);
+    }
+
+    /** Those that the kernel has yet to take, counted up to the mark at which the channel takes no more. */
+    static long queuedBytes(Channel channel) {
+        return channel.isActive() ? Math.max(0, QUEUED_BYTES.high() - channel.bytesBeforeUnwritable()) : 0;
     }
 
     /**
@@ -158,7 +155,7 @@ public final class Sockets {
      * @param heldBytes that have yet to be given to the channel
      */
     static SendBacklog.Reading progressOf(Channel channel, long heldBytes) {
-        long queued = heldBytes + QUEUED_BYTES.high() - channel.bytesBeforeUnwritable();
+        long queued = heldBytes + queuedBytes(channel);
         return TcpInfo.of(channel)
                 .map(info -> new SendBacklog.Reading(info.deliveredBytes(), queued + info.undeliveredBytes()))
                 .orElse(SendBacklog.Reading.NONE);

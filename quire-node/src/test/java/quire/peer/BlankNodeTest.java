@@ -1,5 +1,6 @@
 package quire.peer;
 
+import quire.model.UnexpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -134,7 +135,7 @@ class BlankNodeTest {
     private final class Peer implements PeerLinks.Receiver {
         final Set<Member> heard = ConcurrentHashMap.newKeySet();
         final Set<Long> calledBy = ConcurrentHashMap.newKeySet();
-        final PacedLoop loop = new PacedLoop("peer", Pace.NO_RESTS);
+        final PacedLoop loop = new PacedLoop("peer", Pace.NO_RESTS, UnexpectedFailure::report);
         final Member self;
         final PeerLinks links;
         volatile long votersClusterId;
@@ -145,7 +146,7 @@ class BlankNodeTest {
             this.clusterId = clusterId;
             self = new Member(id, peers.size() + 1, 0);
             Address address = controllers.getOrDefault(id, freeAddress());
-            links = new PeerLinks(loop, 1, self, address, "127.0.0.1", null, controllers, this);
+            links = new PeerLinks(loop, 1, Long.MAX_VALUE, self, address, "127.0.0.1", null, controllers, this);
             peers.add(this);
             links.listen();
             for (int node : knocksAt) {

@@ -1,5 +1,6 @@
 package quire.peer;
 
+import quire.model.UnexpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -54,7 +55,7 @@ import quire.protocol.MessageCodec;
 import quire.protocol.ReplicationMessage;
 
 class PeerLinksTest {
-    private static final Message PULL = new ControlMessage.Pull(new MetadataPosition(0, 1, 7));
+    static final Message PULL = new ControlMessage.Pull(new MetadataPosition(0, 1, 7));
 
     private final List<Peer> peers = new ArrayList<>();
     private final Map<Integer, Address> addresses = Map.of(1, freeAddress(), 2, freeAddress());
@@ -422,7 +423,7 @@ class PeerLinksTest {
 
     private final class Peer implements PeerLinks.Receiver {
         final BlockingQueue<String> seen = new LinkedBlockingQueue<>();
-        private final PacedLoop loop = new PacedLoop("peer", Pace.NO_RESTS);
+        private final PacedLoop loop = new PacedLoop("peer", Pace.NO_RESTS, UnexpectedFailure::report);
         private final long clusterId;
         private final PeerLinks links;
 
@@ -433,7 +434,7 @@ class PeerLinksTest {
         Peer(int id, long incarnation, long clusterId, Address address) throws IOException {
             this.clusterId = clusterId;
             this.links =
-                    new PeerLinks(loop, 2, new Member(id, incarnation, 0), address, "127.0.0.1", null, addresses, this);
+                    new PeerLinks(loop, 2, Long.MAX_VALUE, new Member(id, incarnation, 0), address, "127.0.0.1", null, addresses, this);
             peers.add(this);
             links.listen();
         }

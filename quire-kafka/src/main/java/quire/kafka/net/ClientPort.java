@@ -1,5 +1,6 @@
 package quire.kafka.net;
 
+import quire.model.UnexpectedFailure;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -73,7 +74,7 @@ public final class ClientPort {
                         Transport.BEST.io()) {
                     @Override
                     protected IoEventLoop newChild(Executor threads, IoHandlerFactory io, Object... unused) {
-                        return new PacedLoop(this, threads, config.loops().pace());
+                        return new PacedLoop(this, threads, config.loops().pace(), UnexpectedFailure::report);
                     }
                 };
         allocator = new PooledByteBufAllocator(

@@ -1,5 +1,7 @@
 package quire.peer.shaping;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
@@ -10,6 +12,8 @@ import java.util.function.Supplier;
  * they turn out to have. Only for the connection's loop.
  */
 final class ShapedWrites {
+    private static final Logger LOG = LoggerFactory.getLogger(ShapedWrites.class);
+
     private static final class Waiting {
         final ByteBuf frames;
         long ungrantedBytes;
@@ -39,8 +43,8 @@ final class ShapedWrites {
                 queue.add(new Waiting(frames.get(), countedBytes));
             }
         } catch (RuntimeException | OutOfMemoryError e) {
+            LOG.error("Closing the peer connection with {}", channel.remoteAddress(), e);
             channel.close(); // Later grants would no longer match what is waiting.
-            throw e;
         }
     }
 

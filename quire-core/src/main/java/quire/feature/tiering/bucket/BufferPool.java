@@ -1,5 +1,8 @@
 package quire.feature.tiering.bucket;
 
+import java.util.IdentityHashMap;
+import java.util.Collections;
+import java.util.Set;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -27,6 +30,9 @@ final class BufferPool implements Buffers {
 
     private final LongAdder takenBytes = new LongAdder();
 
+    /** A buffer that was given back twice would be lent to two at once. */
+    private final Set<ByteBuffer> idleOnes = Collections.newSetFromMap(new IdentityHashMap<>());
+
     /** Taken or idle. */
     private long directBytes;
 
@@ -51,14 +57,18 @@ final class BufferPool implements Buffers {
     }
 
     private synchronized @Nullable ByteBuffer reuse(int sizeClass) {
-        return idle.get(sizeClass).pollLast();
+        ByteBuffer buffer = idle.get(sizeClass).pollLast();
+ idleOnes.remove(buffer);
+ return buffer;
     }
 
     /** Lets go of idle buffers of other sizes, if that is needed. Returns whether there is room for a new one. */
     private synchronized boolean reserve(int bytes) {
         for (ArrayDeque<ByteBuffer> others : idle.reversed()) {
             while (!others.isEmpty() && directBytes + bytes > maxDirectBytes) {
-                directBytes -= others.removeLast().capacity();
+                ByteBuffer dropped = others.removeLast();
+idleOnes.remove(dropped);
+directBytes -= dropped.capacity();
             }
         }
         boolean fits = directBytes + bytes <= maxDirectBytes;
@@ -69,12 +79,17 @@ final class BufferPool implements Buffers {
     @Override
     public void giveBack(ByteBuffer taken) {
         assert spoil(taken);
-        takenBytes.add(-taken.capacity());
         if (taken.isDirect()) {
-            synchronized (this) {
-                idle.get(sizeClassOf(taken.capacity())).add(taken);
-            }
+            keep(taken);
         }
+        takenBytes.add(-taken.capacity());
+    }
+
+    private synchronized void keep(ByteBuffer buffer) {
+        if (!idleOnes.add(buffer)) {
+            throw new IllegalStateException("a buffer was given back twice");
+        }
+        idle.get(sizeClassOf(buffer.capacity())).add(buffer);
     }
 
     /** So that tests notice whoever goes on reading it. */

@@ -1,5 +1,6 @@
 package quire.feature.tiering.bucket;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -48,5 +49,14 @@ class BufferPoolTest {
             all.forEach(pool::giveBack);
         }
         assertThat(pool.takenBytes()).isZero();
+    }
+
+    @Test
+    void aBufferThatIsGivenBackTwiceIsNotLentTwice() {
+        ByteBuffer buffer = pool.take(1024);
+        pool.giveBack(buffer);
+
+        assertThatThrownBy(() -> pool.giveBack(buffer)).isInstanceOf(IllegalStateException.class);
+        assertThat(pool.take(1024)).isNotSameAs(pool.take(1024));
     }
 }
