@@ -1,5 +1,6 @@
 package quire.system;
 
+import quire.system.upgrade.ReleasedSqsQueues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quire.system.upgrade.SaveReleaseCommand.MOVED;
@@ -52,11 +53,13 @@ class UpgradeTest {
                 "0.2.0-stopped",
                 "0.2.0-killed",
                 "0.3.0-stopped",
-                "0.3.0-killed"
+                "0.3.0-killed",
+"0.4.0-stopped",
+"0.4.0-killed"
             })
     void allThatAnEarlierReleaseStoredIsWhole(String name) throws Exception {
         new SavedCluster(name).unpackInto(saved);
-        Consumer<TestCluster> operator = name.equals("0.3.0-killed") ? UpgradeTest::trustCopies : _ -> {};
+        Consumer<TestCluster> operator = name.matches("0.[34].0-killed") ? UpgradeTest::trustCopies : _ -> {};
         try (var cluster = TestCluster.ofNodes(3).in(saved).start(operator)) {
             awaitHealth(cluster);
             if (!name.startsWith("00668c1")) {
@@ -68,6 +71,9 @@ class UpgradeTest {
             assertAProducerGoesOnAcrossAnotherMove(cluster);
             if (name.startsWith("0.")) {
                 assertFeaturesAreKept(cluster);
+                if (name.startsWith("0.4")) {
+                    ReleasedSqsQueues.assertAreKept(cluster);
+                }
             } else {
                 assertThat(cluster.nodes())
                         .allSatisfy(node -> assertThat(node.log()).contains("from storage format"));

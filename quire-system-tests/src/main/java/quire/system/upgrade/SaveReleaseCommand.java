@@ -85,12 +85,13 @@ public final class SaveReleaseCommand {
     }
 
     /** Returns what clients could read at the end. */
-    private List<String> fillBucket() throws ExecutionException, InterruptedException {
+    private List<String> fillBucket() throws IOException, ExecutionException, InterruptedException {
         createTenants();
         cluster.createTopic(ORDERS, 3);
         cluster.createTopic(MOVED, 1);
         writeEverywhere();
         new FeatureSamples(cluster).write();
+        new SqsSamples(cluster).write();
         writeEverywhere();
         List<String> contents = ClusterContents.of(cluster);
         Await.sleep(Duration.ofSeconds(4 * UPLOAD_SECONDS));
@@ -112,6 +113,7 @@ public final class SaveReleaseCommand {
         writeEverywhere();
         crowdOutProducers();
         new FeatureSamples(cluster).write();
+        new SqsSamples(cluster).write();
         if (!kills) {
             eraseATopic();
         }

@@ -14,7 +14,7 @@ import quire.system.TestCluster;
 /** What a release has left in a bucket can be restored by every later one. */
 class ReleasedBackupsTest {
     @ParameterizedTest
-    @ValueSource(strings = {"0.2.0", "0.3.0"})
+    @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
     void aReleasesBackupsAreRestoredWhole(String release) throws Exception {
         Path server = Directories.temporary("quire-bucket");
         new SavedBucket(release).archive().unpackInto(server);
@@ -36,6 +36,9 @@ class ReleasedBackupsTest {
             var samples = new FeatureSamples(cluster);
             assertThat(samples.committedIn(FeatureSamples.PAYMENTS)).containsExactly("committed");
             assertThat(samples.work(1)).singleElement().asString().startsWith("hard ");
+            if (release.equals("0.4.0")) {
+                ReleasedSqsQueues.assertAreKept(cluster);
+            }
             assertThat(cluster.quire("tenant", "list").checked())
                     .contains("acme", "dormant")
                     .doesNotContain("gone");
