@@ -21,7 +21,7 @@
 
 **Cost.** A round trip to each leader for each revocation. During a failover it waits for the new leader.
 
-**Left.** `quire tenant` still makes its survey, since it may be talking to a node of 0.3.0. A topic whose own deletion timed out is no longer in the catalog, so its journal doesn't hold up a later revocation.
+**Left.** `quire tenant` still makes its survey, since it may be talking to a node of 0.3.0. A topic whose own deletion timed out is no longer in the catalog, so its journal didn't hold up a later revocation: [since fixed](a-deleted-topic-hid-its-journal-from-a-revocation.md).
 
 **Tests.** `UnheardRevocationTest`, `SelfServiceTest.aRemovalThatFindsNothing…` and `UnheardRevocationCommandTest`. The simulator's `AccessWorkload` checks every leader at each confirmation.
 

@@ -1,5 +1,6 @@
 package quire.broker.metadata;
 
+import java.util.function.IntConsumer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -45,6 +46,7 @@ public final class AccessWithdrawals implements NodeService {
     private final ClusterState cluster;
     private final AdminCalls admin;
     private final Network network;
+    private final UnheardDeletions deletions;
     private final Set<Withdrawal> unanswered = new HashSet<>();
     private final List<Withdrawal> waiting = new ArrayList<>();
 
@@ -58,6 +60,7 @@ public final class AccessWithdrawals implements NodeService {
         this.cluster = cluster;
         this.admin = admin;
         this.network = network;
+        this.deletions = new UnheardDeletions(cluster);
     }
 
     public static boolean isRevocation(AdminCommand command) {
@@ -116,8 +119,20 @@ public final class AccessWithdrawals implements NodeService {
     @Override
     public void topicChanged(@Nullable Topic before, @Nullable Topic after) {
         if (before != null && after == null) {
+            forEachJournalOf(before, journal -> deletions.onDeleted(journal, before.tenant()));
             unanswered.forEach(withdrawal -> withdrawal.noteDeleted(before));
             waiting.forEach(withdrawal -> withdrawal.noteDeleted(before));
+        }
+    }
+
+    private void forEachJournalOf(Topic topic, IntConsumer action) {
+        for (int index = 0; index < topic.partitionCount(); index++) {
+            Route route = cluster.catalog().routeOf(topic, index);
+            action.accept(route.journal());
+            if (route.hasMoved()) {
+                // That one may never have heard of the move.
+                action.accept(route.from());
+            }
         }
     }
 
@@ -125,6 +140,7 @@ public final class AccessWithdrawals implements NodeService {
     public void subscribe(Inbox inbox) {
         inbox.on(VersionQuery.class, (from, _) -> network.send(from.node(), new VersionHeld(cluster.version())));
         inbox.on(VersionHeld.class, (from, held) -> {
+            deletions.onVersionHeld(from.node(), held.version());
             versionsHeld.merge(from.node(), held.version(), Math::max);
             answerReady();
         });
@@ -134,7 +150,7 @@ public final class AccessWithdrawals implements NodeService {
     public void tick() {
         tick++;
         answerReady();
-        Set<Integer> unheard = new TreeSet<>();
+        Set<Integer> unheard = new TreeSet<>(deletions.review());
         waiting.forEach(withdrawal -> unheard.addAll(withdrawal.unheard()));
         ask(unheard);
     }
@@ -205,15 +221,8 @@ public final class AccessWithdrawals implements NodeService {
         }
 
         private void noteJournalsOf(Topic topic) {
-            for (int index = 0; index < topic.partitionCount(); index++) {
-                Route route = cluster.catalog().routeOf(topic, index);
-                journals.set(route.journal());
-                if (route.hasMoved()) {
-                    // That one may never have heard of the move.
-                    journals.set(route.from());
-                }
-            }
-        }
+forEachJournalOf(topic, journals::set);
+}
 
         /** A new leader must have heard of its own election too, since until then its predecessor can still commit. */
         void followLeaders() {
@@ -235,7 +244,7 @@ public final class AccessWithdrawals implements NodeService {
             }
             witnesses = now.journals().stream()
                     .filter(row -> row.hasLeader() || mayUse(row.id()))
-                    .map(AccessWithdrawals::witnessesOf)
+                    .map(UnheardDeletions::witnessesOf)
                     .collect(Collectors.toSet());
         }
 
@@ -250,7 +259,7 @@ public final class AccessWithdrawals implements NodeService {
 
         /** A snapshot doesn't say where a deleted topic was last. */
         private boolean mayUse(int journal) {
-            return journals.get(journal) || !knowsAllSubjects || cluster.snapshotVersion() > firstVersion;
+            return journals.get(journal) || !knowsAllSubjects || cluster.snapshotVersion() > firstVersion || (!tenants.isEmpty() && deletions.mayServeAnyOf(journal, tenants));
         }
 
         /** The nodes that may still serve what was taken away. */
@@ -273,16 +282,6 @@ public final class AccessWithdrawals implements NodeService {
                     .map(result -> result.isOk() && !unheard.isEmpty() ? doubt : result)
                     .toList());
         }
-    }
-
-    /**
-     * A journal that has no leader may be cut off with all its replicas, and go on serving. But its last leader serves only while
-     * every in-sync member follows it, which none does that has heard of the later epoch.
-     */
-    private static List<Integer> witnessesOf(JournalRow row) {
-        return row.hasLeader()
-                ? List.of(row.leader())
-                : row.inSync().stream().map(Member::node).toList();
     }
 
     private record Term(int leader, int epoch) {}

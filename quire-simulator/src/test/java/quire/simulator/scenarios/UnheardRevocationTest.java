@@ -1,5 +1,7 @@
 package quire.simulator.scenarios;
 
+import quire.model.RequestCancellation;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -113,6 +115,52 @@ class UnheardRevocationTest {
                                 new TenantCommand.Revoke(other.name()))
                         .map(cluster::administer))
                 .allMatch(AdminResult::isOk);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTopicWhoseDeletionWasNotHeardStillHoldsUpItsTenantsRevocations(boolean isAskedAfterARestart) {
+        cutOff(partition.replicas());
+        assertThat(outcomeOf(deleteTheTopic())).matches(AdminResult::isUnheard);
+        SimulatedNode asked = controllers.stream()
+                .filter(node -> node != cluster.activeController())
+                .findFirst()
+                .orElseThrow();
+        if (isAskedAfterARestart) {
+            asked.restart();
+            cluster.runFor(ofSeconds(5));
+        }
+
+        var answer = asked.broker().administer(List.of(new TenantCommand.Revoke(LOGIN.name())), 5000);
+
+        assertThat(outcomeOf(answer.thenApply(List::getFirst))).matches(AdminResult::isUnheard);
+        cluster.healAndSettle();
+        assertThat(outcomeOf(asked.broker().confirmRevocations("acme", 5000))).matches(AdminResult::isOk);
+    }
+
+    @Test
+    void aDeletionThatWasHeardHoldsUpNothingLater() {
+        List<SimulatedNode> replicas = partition.replicas();
+        assertThat(outcomeOf(deleteTheTopic())).matches(AdminResult::isOk);
+        cutOff(replicas);
+
+        assertThat(outcomeOf(start(new TenantCommand.Revoke(LOGIN.name())))).matches(AdminResult::isOk);
+    }
+
+    @Test
+    void aDeletionThatWasNotHeardHoldsUpNoOtherTenant() {
+        var other = new Login("shop", "old");
+        cluster.administer(new TenantCommand.Create(new Tenant("shop", List.of(other), Map.of()), 200));
+        cutOff(partition.replicas());
+        var _ = outcomeOf(deleteTheTopic());
+
+        assertThat(outcomeOf(start(new TenantCommand.Revoke(other.name())))).matches(AdminResult::isOk);
+    }
+
+    private CompletableFuture<AdminResult> deleteTheTopic() {
+        var deletion = new AdminCommand.DeleteTopic(
+                leader.broker().cluster().catalog().topic("acme.orders").number());
+        return cluster.activeController().broker().deleteTopics(List.of(deletion), 5000, RequestCancellation.CERTAIN).thenApply(List::getFirst);
     }
 
     @Test
