@@ -46,8 +46,9 @@ public record ClientLogin(
         return settings;
     }
 
+    /** Kafka reads JAAS with a {@link java.io.StreamTokenizer}, whose quoted strings end at a line break too. */
     private static String escape(String text) {
-        return text.replace("\\", "\\\\").replace("\"", "\\\"");
+        return text.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n").replace("\r", "\\r");
     }
 
     @Override

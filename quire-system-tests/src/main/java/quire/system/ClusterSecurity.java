@@ -1,5 +1,6 @@
 package quire.system;
 
+import quire.cli.support.SettingsText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -43,7 +44,7 @@ public final class ClusterSecurity {
             operator = new ClientLogin(Tenant.OPERATOR, password, authorities);
             trust = Pem.trusting(Files.readString(authorities));
             operatorsSettings = Files.writeString(
-                    cluster.directory().resolve("operator.properties"), LocalSecurity.lines(operator.forJava()));
+                    cluster.directory().resolve("operator.properties"), SettingsText.forJava(operator.forJava()));
         } catch (IOException | GeneralSecurityException e) {
             throw new IllegalStateException("could not secure the cluster", e);
         }

@@ -1,5 +1,6 @@
 package quire.cli.local;
 
+import quire.cli.support.SettingsText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -34,8 +35,8 @@ public record LocalSecurity(LocalLayout layout) {
                 DevelopmentSecrets.makeCertificates(folder);
                 String password = OperatorCommand.add(Tenant.OPERATOR, folder.resolve(Secrets.OPERATORS));
                 var login = new ClientLogin(Tenant.OPERATOR, password, folder.resolve(Secrets.AUTHORITIES));
-                Secrets.writePrivately(kcatConfig(), lines(login.forLibrdkafka()));
-                Secrets.writePrivately(javaConfig(), lines(login.forJava()));
+                Secrets.writePrivately(kcatConfig(), SettingsText.forLibrdkafka(login.forLibrdkafka()));
+                Secrets.writePrivately(javaConfig(), SettingsText.forJava(login.forJava()));
             }
             if (!Files.exists(folder.resolve(Secrets.SQS_KEY))) {
                 Secrets.writePrivately(folder.resolve(Secrets.SQS_KEY), AccessKeys.newSecret() + "\n");
@@ -82,11 +83,5 @@ public record LocalSecurity(LocalLayout layout) {
 
     private Path kcatConfig() {
         return layout.dir().resolve("kcat.conf");
-    }
-
-    public static String lines(Map<String, String> settings) {
-        return settings.entrySet().stream()
-                .map(setting -> setting.getKey() + "=" + setting.getValue() + "\n")
-                .collect(Collectors.joining());
     }
 }

@@ -1,5 +1,6 @@
 package quire.cli.operate;
 
+import quire.cli.support.SettingsText;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -66,7 +67,7 @@ public final class OperatorCommand {
             }
             Path authorities = file.toAbsolutePath().resolveSibling(Secrets.AUTHORITIES);
             var settings = new ClientLogin(login, add(login, file, readOnly), authorities).forJava();
-            output.print(settings, () -> LocalSecurity.lines(settings).stripTrailing());
+            output.print(settings, () -> SettingsText.forJava(settings).stripTrailing());
             return 0;
         }
     }

@@ -1,5 +1,6 @@
 package quire.cli.tenant;
 
+import quire.cli.support.SettingsText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,9 +63,9 @@ final class ClientSettings {
         }
         return (name, password) -> {
             var login = new ClientLogin(name, password, authorities);
-            Secrets.writePrivately(dir.resolve(name + ".properties"), asProperties(with(servers, login.forJava())));
+            Secrets.writePrivately(dir.resolve(name + ".properties"), SettingsText.forJava(with(servers, login.forJava())));
             Secrets.writePrivately(
-                    dir.resolve(name + ".conf"), LocalSecurity.lines(with(servers, login.forLibrdkafka())));
+                    dir.resolve(name + ".conf"), SettingsText.forLibrdkafka(with(servers, login.forLibrdkafka())));
             System.err.println("Wrote %s.properties and %s.conf in %s.".formatted(name, name, dir));
         };
     }
@@ -92,15 +93,5 @@ final class ClientSettings {
     private static Map<String, String> with(String servers, SortedMap<String, String> settings) {
         settings.put("bootstrap.servers", servers);
         return settings;
-    }
-
-    /** Kafka's tools read Latin-1, and take a backslash for an escape. */
-    static String asProperties(Map<String, String> settings) {
-        return LocalSecurity.lines(settings)
-                .chars()
-                .mapToObj(c -> c == '\\' || c == '#'
-                        ? "\\" + (char) c
-                        : c < 128 ? Character.toString(c) : "\\u%04x".formatted(c))
-                .collect(Collectors.joining());
     }
 }
