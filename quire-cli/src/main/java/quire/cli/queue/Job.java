@@ -1,5 +1,10 @@
 package quire.cli.queue;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,13 +16,20 @@ import quire.cli.support.CommandFailure;
 
 /** One run of {@code --exec}'s command. Its message reaches it only as input, so no shell ever reads a message as code. */
 final class Job {
+    /** For a command to tidy up in, if its lock lasts that long. */
+    private static final Duration GRACE = Duration.ofSeconds(20);
+
+    private static final Duration LOOK = Duration.ofMillis(20);
+
     private final ConsumerRecord<byte[], byte[]> message;
     private final Process process;
 
-    /** Or a worker that is stopped would leave its job running beside the next delivery. */
-    private final Thread stopper = new Thread(this::stop);
+    private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+    private volatile Lock lock;
+    private volatile boolean isCutShort;
 
-    Job(String command, ConsumerRecord<byte[], byte[]> message, byte[] input) throws IOException {
+    Job(String command, ConsumerRecord<byte[], byte[]> message, byte[] input, Lock lock) throws IOException {
+        this.lock = lock;
         this.message = message;
         var builder = new ProcessBuilder("sh", "-c", command).inheritIO();
         builder.environment()
@@ -34,7 +46,7 @@ final class Job {
         } finally {
             Files.delete(file);
         }
-        Runtime.getRuntime().addShutdownHook(stopper);
+        Thread.ofPlatform().name("job").daemon().start(this::watch);
     }
 
     /** Before any message is taken, since a delivery counts against its limit though no command ran. */
@@ -60,26 +72,70 @@ final class Job {
         return other.partition() == message.partition() && other.offset() == message.offset();
     }
 
+    Lock lock() {
+        return lock;
+    }
+
+    void onRenewed(long sentNanos) {
+        lock = new Lock(sentNanos, lock.length());
+    }
+
+    /** Asks the command to end, and kills it if it doesn't. */
+    void cutShort() {
+        isCutShort = true;
+    }
+
+    boolean isCutShort() {
+        return isCutShort;
+    }
+
     boolean endsWithin(Duration time) throws InterruptedException {
-        return process.waitFor(time);
-    }
-
-    /** Waits for it. */
-    int exitCode() throws InterruptedException {
-        int code = process.waitFor();
         try {
-            Runtime.getRuntime().removeShutdownHook(stopper);
-        } catch (IllegalStateException _) {
-            // The JVM is about to halt. A command may answer its signal with 0, though it hasn't done its job.
-            Thread.currentThread().join();
+            var _ = exitCode.get(time.toNanos(), TimeUnit.NANOSECONDS);
+            return true;
+        } catch (TimeoutException | ExecutionException _) {
+            return exitCode.isDone();
         }
-        return code;
     }
 
-    private void stop() {
-        List<ProcessHandle> children = process.descendants().toList();
-        process.destroy();
-        children.forEach(ProcessHandle::destroy);
+    /** If the command was cut short, this waits for the processes that it had started too. */
+    int awaitExitCode() {
+        return exitCode.join();
+    }
+
+    /** On a thread of its own, since the worker's may wait for the cluster for longer than the lock lasts. */
+    private void watch() {
+        try {
+            while (!process.waitFor(LOOK)) {
+                if (isCutShort || lock.untilStop().isNegative()) {
+                    isCutShort = true;
+                    end();
+                }
+            }
+            exitCode.complete(process.exitValue());
+        } catch (InterruptedException e) {
+            exitCode.completeExceptionally(e);
+        }
+    }
+
+    private void end() throws InterruptedException {
+        long killNanos = System.nanoTime() + GRACE.toNanos();
+        List<ProcessHandle> family = withDescendants(List.of(process.toHandle()));
+        family.forEach(ProcessHandle::destroy);
+        while (!family.isEmpty() && killNanos - System.nanoTime() > 0 && lock.untilKill().isPositive()) {
+            Thread.sleep(LOOK);
+            family = withDescendants(family);
+        }
+        family.forEach(ProcessHandle::destroyForcibly);
+    }
+
+    /** Those that are alive, parents first. */
+    private static List<ProcessHandle> withDescendants(List<ProcessHandle> processes) {
+        return processes.stream()
+                .filter(ProcessHandle::isAlive)
+                .flatMap(each -> Stream.concat(Stream.of(each), each.descendants()))
+                .distinct()
+                .toList();
     }
 
     @Override

@@ -5,14 +5,14 @@ import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.AcknowledgeType;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.ShareConsumer;
 import org.jspecify.annotations.Nullable;
 import quire.cli.support.MessagePrinter;
+import quire.cli.support.StopRequest;
 
-/** Runs a command for one message at a time, and keeps the message locked for as long as that takes. */
+/** Runs a command for one message at a time, and only while that message is known to be locked. */
 final class JobRunner {
-    private static final int RENEWALS_PER_LOCK = 3;
-
     /** As long as the longest lock, which may have to pass without a poll. */
     static final Map<String, Object> SETTINGS =
             Map.of("max.poll.interval.ms", (int) Duration.ofHours(12).toMillis());
@@ -21,50 +21,115 @@ final class JobRunner {
     private final String command;
     private final boolean json;
     private final boolean mayRenew;
-    private @Nullable Job running;
+    private final StopRequest stop;
+    private volatile @Nullable Job running;
 
-    JobRunner(ShareConsumer<byte[], byte[]> worker, String command, boolean json, boolean mayRenew) {
+    /** No lock on a message that the next poll brings can have begun before this. */
+    private long lockedAfterNanos = System.nanoTime();
+
+    private boolean hasRenewed;
+
+    JobRunner(ShareConsumer<byte[], byte[]> worker, String command, boolean json, boolean mayRenew, StopRequest stop) {
         this.worker = worker;
         this.command = command;
         this.json = json;
         this.mayRenew = mayRenew;
+        this.stop = stop;
+        stop.beginWith(this::stopJob);
+    }
+
+    boolean isBusy() {
+        return running != null;
     }
 
     /**
-     * Acknowledges or renews each of a poll's messages. Those that are renewed come back with a later poll.
+     * Polls once, and acknowledges or renews each message. Those that are renewed come back with a later poll.
      *
      * @return how many jobs have ended
      */
-    int work(Iterable<ConsumerRecord<byte[], byte[]>> messages) throws IOException, InterruptedException {
+    int work(Duration wait) throws IOException, InterruptedException {
+        long polledNanos = System.nanoTime();
+        ConsumerRecords<byte[], byte[]> messages = worker.poll(wait);
+        var lock = new Lock(
+                lockedAfterNanos,
+                Duration.ofMillis(worker.acquisitionLockTimeoutMs().orElse(1000)));
+        if (messages.isEmpty() && running instanceof Job job && job.lock().untilKill().isNegative() && job.endsWithin(Duration.ZERO)) {
+            running = null;
+        }
+        hasRenewed = false;
         int ended = 0;
         for (ConsumerRecord<byte[], byte[]> message : messages) {
-            if (running == null) {
-                running = new Job(command, message, MessagePrinter.contentOf(message, json));
-            }
-            if (running.isFor(message) && (!mayRenew || running.endsWithin(timeToRenewal()))) {
-                worker.acknowledge(message, finish(running));
-                ended++;
-            } else {
-                worker.acknowledge(message, AcknowledgeType.RENEW);
-            }
+            AcknowledgeType verdict = workOn(message, lock);
+            worker.acknowledge(message, verdict);
+            hasRenewed |= running instanceof Job job && job.isFor(message);
+            ended += verdict == AcknowledgeType.RENEW ? 0 : 1;
         }
+        // An empty poll leaves a fetch under way. Otherwise the next lock is by the coming commit, or by a later fetch.
+        lockedAfterNanos = messages.isEmpty() ? polledNanos : System.nanoTime();
         return ended;
     }
 
-    /** After a renewal has failed, the message is no longer this worker's to accept. Its job is left to end. */
-    void onLockLost() throws InterruptedException {
-        if (running != null) {
-            var _ = finish(running);
+    private AcknowledgeType workOn(ConsumerRecord<byte[], byte[]> message, Lock lock)
+            throws IOException, InterruptedException {
+        Job job = running;
+        if (job == null) {
+            if (mayRenew && lock.untilRenewal().isNegative() && !stop.hasCome()) {
+                return AcknowledgeType.RENEW;
+            }
+            if (lock.untilStop().isNegative() || stop.hasCome()) {
+                return AcknowledgeType.RELEASE;
+            }
+            job = start(message, lock);
+        }
+        if (!job.isFor(message) || (mayRenew && !job.endsWithin(job.lock().untilRenewal()))) {
+            return AcknowledgeType.RENEW;
+        }
+        return finish(job);
+    }
+
+    private synchronized Job start(ConsumerRecord<byte[], byte[]> message, Lock lock) throws IOException {
+        var job = new Job(command, message, MessagePrinter.contentOf(message, json), lock);
+        running = job;
+        if (stop.hasCome()) {
+            job.cutShort();
+        }
+        return job;
+    }
+
+    /** All that the last {@link #work} said has been confirmed. */
+    void onConfirmed() {
+        if (hasRenewed && running instanceof Job job) {
+            job.onRenewed(lockedAfterNanos);
         }
     }
 
-    private Duration timeToRenewal() {
-        return Duration.ofMillis(worker.acquisitionLockTimeoutMs().orElse(1000) / RENEWALS_PER_LOCK);
+    /** After a renewal has failed, the message is no longer this worker's, and another will get it. Returns once the command has ended. */
+    void stopJob() {
+        Job job;
+        synchronized (this) {
+            job = running;
+        }
+        if (job != null) {
+            job.cutShort();
+            var _ = job.awaitExitCode();
+        }
     }
 
-    private AcknowledgeType finish(Job job) throws InterruptedException {
-        int exitCode = job.exitCode();
+    void onLockLost() {
+        stopJob();
+        if (running instanceof Job job) {
+            var _ = finish(job);
+        }
+    }
+
+    /** A command may answer its signal with 0, though it hasn't done its job. */
+    private AcknowledgeType finish(Job job) {
+        int exitCode = job.awaitExitCode();
         running = null;
+        if (job.isCutShort() || stop.hasCome()) {
+            System.err.println("quire: " + job + " was stopped" + (stop.hasCome() ? "" : ", since its lock was ending"));
+            return AcknowledgeType.RELEASE;
+        }
         if (exitCode != 0) {
             System.err.println("quire: " + job + " failed with exit code " + exitCode);
         }

@@ -1,5 +1,6 @@
 package quire.cli.queue;
 
+import quire.cli.support.StopRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -92,12 +93,13 @@ final class QueueConsumeCommand implements Callable<Integer> {
             Answers.await(source, admin.describeTopics(List.of(source)).allTopicNames());
             mayRenew = command != null && allowsRenewal(admin);
         }
-        try (var worker = clients.shareConsumer(settings())) {
+        try (var stop = new StopRequest();
+ var worker = clients.shareConsumer(settings())) {
             worker.subscribe(List.of(source));
             if (command == null) {
-                print(worker);
+                print(worker, stop);
             } else {
-                execute(worker, new JobRunner(worker, command, json, mayRenew));
+                execute(worker, new JobRunner(worker, command, json, mayRenew, stop), stop);
             }
         }
         return 0;
@@ -128,11 +130,11 @@ final class QueueConsumeCommand implements Callable<Integer> {
         }
     }
 
-    private void print(ShareConsumer<byte[], byte[]> worker) {
+    private void print(ShareConsumer<byte[], byte[]> worker, StopRequest stop) {
         var printer = new MessagePrinter(json);
         var said = AcknowledgeType.valueOf(
                 Objects.requireNonNullElse(verdict, Verdict.ACCEPT).name());
-        while (remaining > 0) {
+        while (remaining > 0 && !stop.hasCome()) {
             ConsumerRecords<byte[], byte[]> messages = worker.poll(POLL);
             messages.forEach(printer::print);
             if (!printer.flush()) {
@@ -144,13 +146,20 @@ final class QueueConsumeCommand implements Callable<Integer> {
         }
     }
 
-    private void execute(ShareConsumer<byte[], byte[]> worker, JobRunner jobs)
+    private void execute(ShareConsumer<byte[], byte[]> worker, JobRunner jobs, StopRequest stop)
             throws IOException, InterruptedException {
-        while (remaining > 0) {
-            remaining -= jobs.work(worker.poll(POLL));
-            if (!commit(worker)) {
-                jobs.onLockLost();
+        try {
+            while (jobs.isBusy() || (remaining > 0 && !stop.hasCome())) {
+                remaining -= jobs.work(POLL);
+                if (commit(worker)) {
+                    jobs.onConfirmed();
+                } else {
+                    jobs.onLockLost();
+                }
             }
+        } finally {
+            // Leaving the group gives the message to another worker.
+            jobs.stopJob();
         }
     }
 

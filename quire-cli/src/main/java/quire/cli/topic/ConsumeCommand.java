@@ -1,5 +1,6 @@
 package quire.cli.topic;
 
+import quire.cli.support.StopRequest;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -107,7 +108,8 @@ final class ConsumeCommand implements Callable<Integer> {
                     CommandFailure.MISUSED,
                     "a group chooses its own partitions and offsets; leave out --group or those");
         }
-        try (Consumer<byte[], byte[]> consumer = clients.consumer(consumerSettings(fromOffset));
+        try (var stop = new StopRequest();
+ Consumer<byte[], byte[]> consumer = clients.consumer(consumerSettings(fromOffset));
                 SameTopic same = untilEnd ? new SameTopic(topic, clients) : null) {
             List<TopicPartition> partitions = partitions(consumer);
             Map<TopicPartition, Long> ends = untilEnd ? consumer.endOffsets(partitions) : Map.of();
@@ -119,7 +121,7 @@ final class ConsumeCommand implements Callable<Integer> {
             if (fromOffset) {
                 partitions.forEach(each -> consumer.seek(each, Long.parseLong(from)));
             }
-            printUntil(ends, consumer, same);
+            printUntil(ends, consumer, same, stop);
         }
         return 0;
     }
@@ -155,11 +157,11 @@ final class ConsumeCommand implements Callable<Integer> {
         return found;
     }
 
-    private void printUntil(Map<TopicPartition, Long> ends, Consumer<byte[], byte[]> consumer, @Nullable SameTopic same)
+    private void printUntil(Map<TopicPartition, Long> ends, Consumer<byte[], byte[]> consumer, @Nullable SameTopic same, StopRequest stop)
             throws InterruptedException {
         var printer = new MessagePrinter(json);
         int quietPolls = 0;
-        while (remaining > 0 && !(untilEnd && hasReached(ends, consumer))) {
+        while (remaining > 0 && !stop.hasCome() && !(untilEnd && hasReached(ends, consumer))) {
             var printed = new HashMap<TopicPartition, OffsetAndMetadata>();
             ConsumerRecords<byte[], byte[]> polled = consumer.poll(POLL);
             if (same != null && (!polled.isEmpty() || quietPolls == QUIET_POLLS - 1)) {

@@ -1,5 +1,6 @@
 package quire.cli.queue;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -12,8 +13,8 @@ class JobTest {
         byte[] value = new byte[200_000];
         var message = new ConsumerRecord<>("jobs", 0, 0, new byte[0], value);
 
-        var job = new Job("test -f /dev/stdin && test $(wc -c) -eq 200000", message, value);
+        var job = new Job("test -f /dev/stdin && test $(wc -c) -eq 200000", message, value, new Lock(System.nanoTime(), Duration.ofMinutes(1)));
 
-        assertThat(job.exitCode()).isZero();
+        assertThat(job.awaitExitCode()).isZero();
     }
 }
