@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A Java client's settings file, understood by that client's own code, so that whatever works there works here. */
 public final class ClientConfigFile {
+    private static final Pattern CONNECTION_KEYS = Pattern.compile(
+            "(bootstrap|security|sasl|ssl|socket|reconnect|connections)\\..*|config\\.providers.*|client\\.(id|dns\\.lookup|rack)|(send|receive)\\.buffer\\.bytes");
+
     private final PropertiesFile file;
     private final Map<String, String> written;
     private final Map<String, ?> parsed;
@@ -91,9 +95,19 @@ public final class ClientConfigFile {
         return new ClientConfigFile(PropertiesFile.of(TextFile.read(file)));
     }
 
-    /** To hand to a Kafka client. */
-    public Map<String, String> asWritten() {
-        return written;
+    /** How to reach the cluster and log in. The rest is an application's, such as its group, and would change what a command does. */
+    public Map<String, String> connection() {
+        var connection = new HashMap<>(written);
+        otherKeys().forEach(connection::remove);
+        return connection;
+    }
+
+    /** Those that {@link #connection} leaves out. */
+    public List<String> otherKeys() {
+        return written.keySet().stream()
+                .filter(key -> !CONNECTION_KEYS.matcher(key).matches())
+                .sorted()
+                .toList();
     }
 
     /** Empty if the file names none. */

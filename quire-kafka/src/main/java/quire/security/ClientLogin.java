@@ -48,7 +48,10 @@ public record ClientLogin(
 
     /** Kafka reads JAAS with a {@link java.io.StreamTokenizer}, whose quoted strings end at a line break too. */
     private static String escape(String text) {
-        return text.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n").replace("\r", "\\r");
+        return text.replace("\\", "\\\\")
+                .replace("\"", "\\\"")
+                .replace("\n", "\\n")
+                .replace("\r", "\\r");
     }
 
     @Override

@@ -13,7 +13,27 @@ import org.junit.jupiter.api.Test;
 
 class ClientLoginTest {
     private static final List<String> PARTS = List.of(
-            "\n", "\r", "\\", "\"", "'", "n", "r", "1", " ", "\t", "\0", ";", "=", "//", "/*", "${a:b}", "é", "\u2028", "\u0085", "😀", "username=b");
+            "\n",
+            "\r",
+            "\\",
+            "\"",
+            "'",
+            "n",
+            "r",
+            "1",
+            " ",
+            "\t",
+            "\0",
+            ";",
+            "=",
+            "//",
+            "/*",
+            "${a:b}",
+            "é",
+            "\u2028",
+            "\u0085",
+            "😀",
+            "username=b");
 
     @Test
     void kafkasClientReadsBackAnyNameAndPassword() {

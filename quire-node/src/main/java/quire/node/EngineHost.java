@@ -118,7 +118,9 @@ final class EngineHost implements Host {
         long heapBytes = Runtime.getRuntime().maxMemory();
         long maxDiskBytes = config.settings().get(Settings.DISK_MAX_BYTES);
         this.bucketHost = NodeBucket.open(config, heapBytes, () -> threads("tier", TIER_THREADS));
-        long mostQueuedBytes = DirectMemory.ofThisProcess(StoreConfig.sizedFor(config.id(), heapBytes).cacheBytes(), bucketHost != null).queuedBytes();
+        long mostQueuedBytes = DirectMemory.ofThisProcess(
+                        StoreConfig.sizedFor(config.id(), heapBytes).cacheBytes(), bucketHost != null)
+                .queuedBytes();
         var random = new SecureRandom();
         var storeThreads = new StoreThreads(engineThread, threads("flusher", 1), threads("storage", 1));
         this.store = LogStore.open(
@@ -138,7 +140,15 @@ final class EngineHost implements Host {
         this.receiver =
                 new PeerReceiver(config, this::broker, engineThread, store, controllersFile, eraAtStart, fatalErrors);
         this.links = new PeerLinks(
-                loop, plan.hotLoops(), mostQueuedBytes, self, config.address(), config.bindHost(), tls, config.controllers(), receiver);
+                loop,
+                plan.hotLoops(),
+                mostQueuedBytes,
+                self,
+                config.address(),
+                config.bindHost(),
+                tls,
+                config.controllers(),
+                receiver);
         this.versionFile = new ClusterVersionFile(config.data());
         links.greeter().hearOf(controllersFile.known());
         Settings settings = config.settings();

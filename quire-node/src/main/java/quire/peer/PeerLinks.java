@@ -123,7 +123,7 @@ public final class PeerLinks implements Network {
     public PeerLinks(
             PacedLoop loop,
             int hotLoopCount,
-long mostQueuedBytes,
+            long mostQueuedBytes,
             Member self,
             Address address,
             String bindHost,

@@ -1,6 +1,5 @@
 package quire.peer;
 
-import quire.model.UnexpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -18,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import quire.model.Message;
+import quire.model.UnexpectedFailure;
 import quire.model.metadata.Address;
 import quire.model.metadata.Member;
 import quire.pacing.Pace;

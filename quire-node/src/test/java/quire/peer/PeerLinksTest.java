@@ -1,6 +1,5 @@
 package quire.peer;
 
-import quire.model.UnexpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -36,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import quire.model.Message;
+import quire.model.UnexpectedFailure;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.entry.BatchBytes;
@@ -433,8 +433,16 @@ class PeerLinksTest {
 
         Peer(int id, long incarnation, long clusterId, Address address) throws IOException {
             this.clusterId = clusterId;
-            this.links =
-                    new PeerLinks(loop, 2, Long.MAX_VALUE, new Member(id, incarnation, 0), address, "127.0.0.1", null, addresses, this);
+            this.links = new PeerLinks(
+                    loop,
+                    2,
+                    Long.MAX_VALUE,
+                    new Member(id, incarnation, 0),
+                    address,
+                    "127.0.0.1",
+                    null,
+                    addresses,
+                    this);
             peers.add(this);
             links.listen();
         }

@@ -30,8 +30,8 @@ class StalledConnectionTest {
     private static final int TICKS_TO_NOTICE = 70;
 
     private final ServerSocket proxy = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.2"));
-    private final Map<Integer, Address> addresses = Map.of(
-            1, new Address("127.0.0.1", freePort() - 1), 2, new Address("127.0.0.2", proxy.getLocalPort() - 1));
+    private final Map<Integer, Address> addresses =
+            Map.of(1, new Address("127.0.0.1", freePort() - 1), 2, new Address("127.0.0.2", proxy.getLocalPort() - 1));
     private final List<Flow> flows = new CopyOnWriteArrayList<>();
     private final List<Peer> peers = new ArrayList<>();
 
@@ -48,7 +48,8 @@ class StalledConnectionTest {
     @ValueSource(booleans = {true, false})
     void everyLaneIsDialledAgainIfOneDirectionStalls(boolean isOutward) throws Exception {
         Peer one = connectAllLanes(Long.MAX_VALUE);
-        List<Flow> stalled = flows.stream().filter(flow -> flow.isOutward == isOutward).toList();
+        List<Flow> stalled =
+                flows.stream().filter(flow -> flow.isOutward == isOutward).toList();
         stalled.forEach(flow -> flow.isDropping = true);
 
         for (int tick = 0; tick < 10 * TICKS_TO_NOTICE && stalled.stream().anyMatch(Flow::isOpen); tick++) {
@@ -184,7 +185,8 @@ class StalledConnectionTest {
 
         Peer(int id, long mostQueuedBytes) throws IOException {
             Address address = addresses.getOrDefault(id, new Address("", 0));
-            links = new PeerLinks(loop, 1, mostQueuedBytes, new Member(id, id, 0), address, "127.0.0.1", null, addresses, this);
+            links = new PeerLinks(
+                    loop, 1, mostQueuedBytes, new Member(id, id, 0), address, "127.0.0.1", null, addresses, this);
             peers.add(this);
             links.listen();
         }

@@ -95,7 +95,8 @@ final class Schedule {
             blueprint.catchUpBytesPerSecond(dice.between(20_000_000, 200_000_000));
         }
         if (extras.lastRelease()) {
-            blueprint.unfinalisedAt(new RandomStream(blueprint.seed, "release").nextInt(Build.THIS.oldest(), Build.THIS.newest()));
+            blueprint.unfinalisedAt(
+                    new RandomStream(blueprint.seed, "release").nextInt(Build.THIS.oldest(), Build.THIS.newest()));
         }
     }
 

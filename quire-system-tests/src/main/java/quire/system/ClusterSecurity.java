@@ -1,6 +1,5 @@
 package quire.system;
 
-import quire.cli.support.SettingsText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -14,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
-import quire.cli.local.LocalSecurity;
 import quire.cli.operate.OperatorCommand;
+import quire.cli.support.SettingsText;
 import quire.http.Json;
 import quire.model.metadata.Tenant;
 import quire.security.AccessKey;

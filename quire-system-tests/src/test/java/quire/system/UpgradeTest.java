@@ -1,6 +1,5 @@
 package quire.system;
 
-import quire.system.upgrade.ReleasedSqsQueues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quire.system.upgrade.SaveReleaseCommand.MOVED;
@@ -26,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quire.security.ClientLogin;
 import quire.system.upgrade.ClusterContents;
 import quire.system.upgrade.FeatureSamples;
+import quire.system.upgrade.ReleasedSqsQueues;
 import quire.system.upgrade.SaveReleaseCommand;
 import quire.system.upgrade.SavedCluster;
 import quire.system.upgrade.SentBatch;
@@ -54,8 +54,8 @@ class UpgradeTest {
                 "0.2.0-killed",
                 "0.3.0-stopped",
                 "0.3.0-killed",
-"0.4.0-stopped",
-"0.4.0-killed"
+                "0.4.0-stopped",
+                "0.4.0-killed"
             })
     void allThatAnEarlierReleaseStoredIsWhole(String name) throws Exception {
         new SavedCluster(name).unpackInto(saved);

@@ -49,7 +49,7 @@ public final class Credentials {
 
     private void readClientConfig(Path file) throws IOException, GeneralSecurityException {
         ClientConfigFile settings = ClientConfigFile.read(file);
-        stockSettings.putAll(settings.asWritten());
+        stockSettings.putAll(settings.connection());
         if (!(settings.login().orElse(null) instanceof ClientConfigFile.Login login)
                 || !(settings.trust().orElse(null) instanceof ClientConfigFile.Trust trust)) {
             throw new BenchException(file + " must have security.protocol=SASL_SSL, and a login in sasl.jaas.config");

@@ -1,14 +1,12 @@
 package quire.cli.local;
 
-import quire.cli.support.SettingsText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quire.cli.operate.OperatorCommand;
+import quire.cli.support.SettingsText;
 import quire.http.client.HttpAccess;
 import quire.model.metadata.Tenant;
 import quire.node.config.Settings;

@@ -1,6 +1,5 @@
 package quire.cli.operate;
 
-import quire.cli.support.SettingsText;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -16,9 +15,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import quire.cli.local.LocalSecurity;
 import quire.cli.support.CommandFailure;
 import quire.cli.support.Output;
+import quire.cli.support.SettingsText;
 import quire.input.TextFile;
 import quire.model.metadata.Login;
 import quire.model.metadata.Tenant;

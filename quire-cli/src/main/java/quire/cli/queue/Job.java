@@ -1,16 +1,16 @@
 package quire.cli.queue;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import quire.cli.support.CommandFailure;
 
@@ -122,7 +122,9 @@ final class Job {
         long killNanos = System.nanoTime() + GRACE.toNanos();
         List<ProcessHandle> family = withDescendants(List.of(process.toHandle()));
         family.forEach(ProcessHandle::destroy);
-        while (!family.isEmpty() && killNanos - System.nanoTime() > 0 && lock.untilKill().isPositive()) {
+        while (!family.isEmpty()
+                && killNanos - System.nanoTime() > 0
+                && lock.untilKill().isPositive()) {
             Thread.sleep(LOOK);
             family = withDescendants(family);
         }

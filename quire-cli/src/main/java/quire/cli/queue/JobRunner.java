@@ -53,7 +53,10 @@ final class JobRunner {
         var lock = new Lock(
                 lockedAfterNanos,
                 Duration.ofMillis(worker.acquisitionLockTimeoutMs().orElse(1000)));
-        if (messages.isEmpty() && running instanceof Job job && job.lock().untilKill().isNegative() && job.endsWithin(Duration.ZERO)) {
+        if (messages.isEmpty()
+                && running instanceof Job job
+                && job.lock().untilKill().isNegative()
+                && job.endsWithin(Duration.ZERO)) {
             running = null;
         }
         hasRenewed = false;
@@ -127,7 +130,8 @@ final class JobRunner {
         int exitCode = job.awaitExitCode();
         running = null;
         if (job.isCutShort() || stop.hasCome()) {
-            System.err.println("quire: " + job + " was stopped" + (stop.hasCome() ? "" : ", since its lock was ending"));
+            System.err.println(
+                    "quire: " + job + " was stopped" + (stop.hasCome() ? "" : ", since its lock was ending"));
             return AcknowledgeType.RELEASE;
         }
         if (exitCode != 0) {

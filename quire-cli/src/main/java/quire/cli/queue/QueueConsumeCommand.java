@@ -1,6 +1,5 @@
 package quire.cli.queue;
 
-import quire.cli.support.StopRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -24,6 +23,7 @@ import quire.admin.Answers;
 import quire.cli.support.CommandFailure;
 import quire.cli.support.KafkaClients;
 import quire.cli.support.MessagePrinter;
+import quire.cli.support.StopRequest;
 import quire.feature.queues.delivery.QueueSettings;
 
 @Command(
@@ -94,7 +94,7 @@ final class QueueConsumeCommand implements Callable<Integer> {
             mayRenew = command != null && allowsRenewal(admin);
         }
         try (var stop = new StopRequest();
- var worker = clients.shareConsumer(settings())) {
+                var worker = clients.shareConsumer(settings())) {
             worker.subscribe(List.of(source));
             if (command == null) {
                 print(worker, stop);

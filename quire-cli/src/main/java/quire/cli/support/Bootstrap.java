@@ -33,7 +33,7 @@ public final class Bootstrap {
             paramLabel = "FILE",
             defaultValue = "${env:QUIRE_CLIENT_CONFIG}",
             description =
-                    "A Java client's settings, with the login for a secure cluster. Default: $QUIRE_CLIENT_CONFIG, else those of the cluster in ./.quire.")
+                    "A Java client's settings, of which the connection and the login are used. Default: $QUIRE_CLIENT_CONFIG, else those of the cluster in ./.quire.")
     @Nullable
     Path clientConfig;
 
@@ -63,7 +63,12 @@ public final class Bootstrap {
     /** A mistake in them is reported here, with its line, and not by a Kafka client. */
     Map<String, String> clientSettings() {
         var _ = access();
-        return settings().map(ClientConfigFile::asWritten).orElse(Map.of());
+        return settings().map(ClientConfigFile::connection).orElse(Map.of());
+    }
+
+    /** The keys in the client settings that no command takes from there. */
+    List<String> ignoredSettings() {
+        return settings().map(ClientConfigFile::otherKeys).orElse(List.of());
     }
 
     public synchronized HttpAccess access() {

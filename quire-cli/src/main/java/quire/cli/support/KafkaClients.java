@@ -28,6 +28,8 @@ public final class KafkaClients extends ClientFactory {
             description = "A setting for the Kafka client.")
     Map<String, String> overrides = new LinkedHashMap<>();
 
+    private boolean hasNamedIgnoredSettings;
+
     public static KafkaClients of(Bootstrap bootstrap) {
         var clients = new KafkaClients();
         clients.bootstrap = bootstrap;
@@ -69,6 +71,18 @@ public final class KafkaClients extends ClientFactory {
         settings.putAll(bootstrap.clientSettings());
         settings.put("bootstrap.servers", usable.stream().map(Address::toString).collect(Collectors.joining(",")));
         settings.putAll(overrides);
+        nameIgnoredSettings();
         return settings;
+    }
+
+    private void nameIgnoredSettings() {
+        List<String> ignored = bootstrap.ignoredSettings().stream()
+                .filter(key -> !overrides.containsKey(key))
+                .toList();
+        if (!ignored.isEmpty() && !hasNamedIgnoredSettings) {
+            hasNamedIgnoredSettings = true;
+            System.err.println("quire: --client-config gives only the connection, so these aren't used: "
+                    + String.join(", ", ignored));
+        }
     }
 }

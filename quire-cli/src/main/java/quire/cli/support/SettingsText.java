@@ -10,11 +10,13 @@ public final class SettingsText {
 
     /** Kafka's tools read Latin-1, and take a backslash for an escape. Unlike {@code Properties.store}, this leaves JAAS legible. */
     public static String forJava(Map<String, String> settings) {
-        return lines(settings, value -> value.chars()
-                .mapToObj(c -> c == '\\' || c == '#'
-                        ? "\\" + (char) c
-                        : c >= ' ' && c <= '~' ? Character.toString(c) : "\\u%04x".formatted(c))
-                .collect(Collectors.joining()));
+        return lines(
+                settings,
+                value -> value.chars()
+                        .mapToObj(c -> c == '\\' || c == '#'
+                                ? "\\" + (char) c
+                                : c >= ' ' && c <= '~' ? Character.toString(c) : "\\u%04x".formatted(c))
+                        .collect(Collectors.joining()));
     }
 
     /** @throws CommandFailure if a value has a line break, since this format has no escapes */

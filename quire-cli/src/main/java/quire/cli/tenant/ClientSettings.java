@@ -1,6 +1,5 @@
 package quire.cli.tenant;
 
-import quire.cli.support.SettingsText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,16 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import quire.admin.BootstrapServers;
-import quire.cli.local.LocalSecurity;
 import quire.cli.support.Bootstrap;
 import quire.cli.support.CommandFailure;
 import quire.cli.support.KafkaClients;
+import quire.cli.support.SettingsText;
 import quire.input.PemFile;
 import quire.input.TextFile;
 import quire.security.ClientLogin;
@@ -63,7 +61,8 @@ final class ClientSettings {
         }
         return (name, password) -> {
             var login = new ClientLogin(name, password, authorities);
-            Secrets.writePrivately(dir.resolve(name + ".properties"), SettingsText.forJava(with(servers, login.forJava())));
+            Secrets.writePrivately(
+                    dir.resolve(name + ".properties"), SettingsText.forJava(with(servers, login.forJava())));
             Secrets.writePrivately(
                     dir.resolve(name + ".conf"), SettingsText.forLibrdkafka(with(servers, login.forLibrdkafka())));
             System.err.println("Wrote %s.properties and %s.conf in %s.".formatted(name, name, dir));

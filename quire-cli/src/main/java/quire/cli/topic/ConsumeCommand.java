@@ -1,6 +1,5 @@
 package quire.cli.topic;
 
-import quire.cli.support.StopRequest;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,6 +27,7 @@ import quire.admin.Answers;
 import quire.cli.support.CommandFailure;
 import quire.cli.support.KafkaClients;
 import quire.cli.support.MessagePrinter;
+import quire.cli.support.StopRequest;
 
 @Command(name = "consume", description = "Print a topic's messages, one to a line.", footer = """
 
@@ -109,7 +109,7 @@ final class ConsumeCommand implements Callable<Integer> {
                     "a group chooses its own partitions and offsets; leave out --group or those");
         }
         try (var stop = new StopRequest();
- Consumer<byte[], byte[]> consumer = clients.consumer(consumerSettings(fromOffset));
+                Consumer<byte[], byte[]> consumer = clients.consumer(consumerSettings(fromOffset));
                 SameTopic same = untilEnd ? new SameTopic(topic, clients) : null) {
             List<TopicPartition> partitions = partitions(consumer);
             Map<TopicPartition, Long> ends = untilEnd ? consumer.endOffsets(partitions) : Map.of();
@@ -157,7 +157,11 @@ final class ConsumeCommand implements Callable<Integer> {
         return found;
     }
 
-    private void printUntil(Map<TopicPartition, Long> ends, Consumer<byte[], byte[]> consumer, @Nullable SameTopic same, StopRequest stop)
+    private void printUntil(
+            Map<TopicPartition, Long> ends,
+            Consumer<byte[], byte[]> consumer,
+            @Nullable SameTopic same,
+            StopRequest stop)
             throws InterruptedException {
         var printer = new MessagePrinter(json);
         int quietPolls = 0;

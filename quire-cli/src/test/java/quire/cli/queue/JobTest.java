@@ -1,8 +1,8 @@
 package quire.cli.queue;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +13,11 @@ class JobTest {
         byte[] value = new byte[200_000];
         var message = new ConsumerRecord<>("jobs", 0, 0, new byte[0], value);
 
-        var job = new Job("test -f /dev/stdin && test $(wc -c) -eq 200000", message, value, new Lock(System.nanoTime(), Duration.ofMinutes(1)));
+        var job = new Job(
+                "test -f /dev/stdin && test $(wc -c) -eq 200000",
+                message,
+                value,
+                new Lock(System.nanoTime(), Duration.ofMinutes(1)));
 
         assertThat(job.awaitExitCode()).isZero();
     }

@@ -100,6 +100,23 @@ class ClientConfigTest {
     }
 
     @Test
+    void anApplicationsFileGivesOnlyItsConnection() throws IOException {
+        Bootstrap bootstrap = given(SECURE + LOGIN + """
+                group.id=billing
+                group.instance.id=billing-1
+                enable.auto.commit=true
+                auto.offset.reset=latest
+                max.poll.records=500
+                request.timeout.ms=60000
+                acks=0
+                transactional.id=till
+                """);
+
+        assertThat(bootstrap.clientSettings()).containsOnlyKeys("security.protocol", "sasl.jaas.config");
+        assertThat(bootstrap.ignoredSettings()).hasSize(8).contains("group.id");
+    }
+
+    @Test
     void aPasswordOnStandardInputLosesItsByteOrderMarkAndLineEnding() throws IOException {
         assertThat(Password.read(new ByteArrayInputStream("\uFEFFzwölf-oder-mehr\r\n".getBytes(UTF_8))))
                 .isEqualTo("zwölf-oder-mehr");

@@ -11,7 +11,8 @@ import java.util.Properties;
 import org.junit.jupiter.api.Test;
 
 class SettingsTextTest {
-    private static final Map<String, String> AWKWARD = Map.of("ssl.truststore.location", "/é\\u #1\ngroup.id=x\r/ca.pem");
+    private static final Map<String, String> AWKWARD =
+            Map.of("ssl.truststore.location", "/é\\u #1\ngroup.id=x\r/ca.pem");
 
     @Test
     void javaReadsBackWhatWasWritten() throws IOException {

@@ -1,6 +1,5 @@
 package quire.broker.metadata;
 
-import java.util.function.IntConsumer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quire.model.Network;
@@ -23,7 +23,6 @@ import quire.model.metadata.Catalog;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Login;
-import quire.model.metadata.Member;
 import quire.model.metadata.Route;
 import quire.model.metadata.TenantCommand;
 import quire.model.metadata.Topic;
@@ -221,8 +220,8 @@ public final class AccessWithdrawals implements NodeService {
         }
 
         private void noteJournalsOf(Topic topic) {
-forEachJournalOf(topic, journals::set);
-}
+            forEachJournalOf(topic, journals::set);
+        }
 
         /** A new leader must have heard of its own election too, since until then its predecessor can still commit. */
         void followLeaders() {
@@ -259,7 +258,10 @@ forEachJournalOf(topic, journals::set);
 
         /** A snapshot doesn't say where a deleted topic was last. */
         private boolean mayUse(int journal) {
-            return journals.get(journal) || !knowsAllSubjects || cluster.snapshotVersion() > firstVersion || (!tenants.isEmpty() && deletions.mayServeAnyOf(journal, tenants));
+            return journals.get(journal)
+                    || !knowsAllSubjects
+                    || cluster.snapshotVersion() > firstVersion
+                    || (!tenants.isEmpty() && deletions.mayServeAnyOf(journal, tenants));
         }
 
         /** The nodes that may still serve what was taken away. */

@@ -1,6 +1,5 @@
 package quire.kafka.net;
 
-import quire.model.UnexpectedFailure;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -34,6 +33,7 @@ import quire.kafka.FrontEndClock;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaStats;
 import quire.kafka.ThreadProgress;
+import quire.model.UnexpectedFailure;
 import quire.model.WatchedFuture;
 import quire.pacing.PacedLoop;
 import quire.pacing.SocketCancellation;

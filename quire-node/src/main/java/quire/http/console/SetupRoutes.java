@@ -117,6 +117,10 @@ public record SetupRoutes(NodeView node, CallerClients kafka) {
     }
 
     private static byte @Nullable [] bytesOf(@Nullable String text) {
+        if (text != null && !UTF_8.newEncoder().canEncode(text)) {
+            throw new ApiException(
+                    ApiException.BAD_REQUEST, "the message has half of a surrogate pair, which UTF-8 can't hold");
+        }
         return text == null ? null : text.getBytes(UTF_8);
     }
 

@@ -1,11 +1,11 @@
 package quire.peer.shaping;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One connection's frames, from when they are made until the {@link Shaper} lets them go. The shaper may count more bytes than

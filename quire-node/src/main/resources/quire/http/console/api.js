@@ -4,6 +4,7 @@ const TOKEN = 'quire-session';
 const TIMEOUT_MILLIS = 60_000;
 const TOO_MANY_REQUESTS = 429;
 const UNAUTHORIZED = 401;
+const LARGEST_BODY_BYTES = 64 << 10;
 
 /** This page's own. What it shows belongs to that session, so it never acts under another that a second tab has begun. */
 let token = localStorage.getItem(TOKEN);
@@ -24,9 +25,14 @@ function startAfresh() {
 
 async function ask(method, path, parameters, authorization, { timeoutMillis = TIMEOUT_MILLIS, body } = {}) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null && value !== ''));
+  const json = body && JSON.stringify(body);
+  // A node hangs up on more, and a browser that is still sending doesn't show why.
+  if (json && new Blob([json]).size > LARGEST_BODY_BYTES) {
+    throw new Error('Nothing was sent: the console sends at most 64 KiB at once. Use a client for more.');
+  }
   const response = await fetch(`api/${path}?${query}`, {
     method,
-    body: body && JSON.stringify(body),
+    body: json,
     credentials: 'omit',
     headers: { 'Content-Type': 'application/json', ...authorization && { Authorization: authorization } },
     signal: AbortSignal.timeout(timeoutMillis),

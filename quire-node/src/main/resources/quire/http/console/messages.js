@@ -83,7 +83,7 @@ export function showMessages(name, user) {
   const { q = '', partition = '', from = 'end', past } = here();
   const position = positionControls('Show', PLACES, from);
   const inPartition = element('input', { name: 'partition', type: 'number', min: 0, placeholder: 'All', value: partition });
-  const text = element('input', { name: 'q', type: 'search', maxLength: 200, placeholder: 'Text in the key or value', value: q });
+  const text = element('input', { name: 'q', type: 'search', placeholder: 'Text in the key or value', value: q });
   const form = element('form', { className: 'line' },
     position.fields, labelled('Partition', inPartition), labelled('Containing', text), element('button', { className: 'primary' }, 'Fetch'),
     sendButton(name, user));

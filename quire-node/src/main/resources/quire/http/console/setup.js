@@ -4,16 +4,13 @@ import { askToChange } from './dialog.js';
 import { button, element, labelled, notice } from './page.js';
 import { addressOf, link } from './place.js';
 
-/** A request's body may have 64 KiB, and JSON may spend six bytes on a character. */
-const LONGEST_VALUE = 10_000;
-
 const EXPLANATIONS = {
   topic: 'Each consumer group reads all its messages, in order within a partition.',
   queue: 'Each job goes to one worker. One that fails five times goes to NAME-dead. Its topic is made unless it exists. SQS\'s clients make their own queues.',
 };
 
 function askToCreate(kind, user) {
-  const name = element('input', { name: 'name', required: true, maxLength: 249, pattern: '[\\w.\\-]+', title: 'Letters, digits, dots, hyphens and underscores',
+  const name = element('input', { name: 'name', required: true, pattern: '[\\w.\\-]+', title: 'Letters, digits, dots, hyphens and underscores',
     autocapitalize: 'none', placeholder: user.namePrefix ?? 'TENANT.NAME', value: user.namePrefix ?? '' });
   const topic = element('input', { name: 'topic', placeholder: 'The same name', autocapitalize: 'none' });
   const partitions = element('input', { name: 'partitions', type: 'number', min: 1, placeholder: 'Default' });
@@ -34,8 +31,8 @@ export const createButton = (kind, user) =>
   !user.isReadOnly && Object.assign(button(`New ${kind}…`, () => askToCreate(kind, user)), { id: `new-${kind}` });
 
 function askToSend(name) {
-  const key = element('input', { name: 'key', placeholder: 'None', maxLength: 200 });
-  const value = element('textarea', { name: 'value', rows: 5, maxLength: LONGEST_VALUE, spellcheck: false });
+  const key = element('input', { name: 'key', placeholder: 'None' });
+  const value = element('textarea', { name: 'value', rows: 5, spellcheck: false });
   askToChange({
     title: `Send a message to ${name}`,
     explanation: 'Every group and queue that reads the topic gets it.',

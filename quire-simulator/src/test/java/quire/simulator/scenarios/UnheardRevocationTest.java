@@ -1,7 +1,5 @@
 package quire.simulator.scenarios;
 
-import quire.model.RequestCancellation;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +12,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.model.RequestCancellation;
 import quire.model.metadata.Acl;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
@@ -160,7 +160,10 @@ class UnheardRevocationTest {
     private CompletableFuture<AdminResult> deleteTheTopic() {
         var deletion = new AdminCommand.DeleteTopic(
                 leader.broker().cluster().catalog().topic("acme.orders").number());
-        return cluster.activeController().broker().deleteTopics(List.of(deletion), 5000, RequestCancellation.CERTAIN).thenApply(List::getFirst);
+        return cluster.activeController()
+                .broker()
+                .deleteTopics(List.of(deletion), 5000, RequestCancellation.CERTAIN)
+                .thenApply(List::getFirst);
     }
 
     @Test

@@ -50,7 +50,9 @@ public record SqsSamples(TestCluster cluster) {
         try (var client = connect()) {
             Await.until("the messages have come", LIMIT, () -> {
                 Reply reply = receive(client, queue, 600);
-                reply.values("Body").forEach(body -> taken.add(body + " " + reply.values("ApproximateReceiveCount").getFirst()));
+                reply.values("Body")
+                        .forEach(body -> taken.add(body + " "
+                                + reply.values("ApproximateReceiveCount").getFirst()));
                 return taken.size() >= messages;
             });
         }

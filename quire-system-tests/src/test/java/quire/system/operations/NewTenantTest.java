@@ -83,6 +83,11 @@ class NewTenantTest {
         browser.awaitText("dialog[open]", "Stored at offset 0");
         browser.awaitText("tbody", MARKUP);
         assertThat(browser.evaluate("!!window.ran").asBoolean()).isFalse();
+        String valueField = "document.querySelector('dialog[open] [name=value]').value";
+        browser.type("dialog[open] [name=value]", "x".repeat(70_000));
+        assertThat(browser.evaluate(valueField + ".length").asInt()).isGreaterThanOrEqualTo(70_000);
+        browser.click("dialog[open] .primary");
+        browser.awaitText("dialog[open]", "Nothing was sent: the console sends at most 64 KiB");
 
         go("connect");
         browser.awaitText("main", "END CERTIFICATE");
@@ -201,6 +206,9 @@ class NewTenantTest {
         assertThat(call("topic/send?name=parcels", restricted, "{\"value\": \"x\"}")
                         .statusCode())
                 .isEqualTo(403);
+        assertThat(call("topic/send?name=parcels", login, "{\"value\": \"\\ud800\"}")
+                        .statusCode())
+                .isEqualTo(400);
         assertThat(call("queue/create?name=mine", restricted, "").statusCode()).isEqualTo(403);
         assertThat(call("account/use", restricted, null).statusCode()).isEqualTo(403);
 

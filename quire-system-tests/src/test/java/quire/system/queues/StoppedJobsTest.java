@@ -74,10 +74,15 @@ class StoppedJobsTest {
         Processes.awaitExit(worker, LIMIT, "the worker");
 
         assertThat(dir.resolve("tidied")).exists();
-        assertThat(cluster.admin().describeShareGroups(List.of("jobs")).all().get().values())
+        assertThat(cluster.admin()
+                        .describeShareGroups(List.of("jobs"))
+                        .all()
+                        .get()
+                        .values())
                 .singleElement()
                 .satisfies(group -> assertThat(group.members()).isEmpty());
-        assertThat(cluster.quire("queue", "consume", "jobs", "-n", "1").checked()).contains("job");
+        assertThat(cluster.quire("queue", "consume", "jobs", "-n", "1").checked())
+                .contains("job");
     }
 
     @Test
@@ -85,18 +90,24 @@ class StoppedJobsTest {
         cluster.createTopic("orders", 1);
         cluster.quireWithInput("order\n", "produce", "orders").checked();
         Process consumer = start("consume", "orders", "-g", "readers");
-        Await.until("it has read", LIMIT, () -> Files.readString(dir.resolve("out")).contains("order"));
+        Await.until(
+                "it has read", LIMIT, () -> Files.readString(dir.resolve("out")).contains("order"));
 
         consumer.destroy();
         Processes.awaitExit(consumer, LIMIT, "the consumer");
 
-        assertThat(cluster.admin().describeConsumerGroups(List.of("readers")).all().get().values())
+        assertThat(cluster.admin()
+                        .describeConsumerGroups(List.of("readers"))
+                        .all()
+                        .get()
+                        .values())
                 .singleElement()
                 .satisfies(group -> assertThat(group.members()).isEmpty());
     }
 
     private Process startWorker(String command) {
-        cluster.quire("queue", "create", "jobs", "--partitions", "1", "--lock", LOCK_SECONDS + "s").checked();
+        cluster.quire("queue", "create", "jobs", "--partitions", "1", "--lock", LOCK_SECONDS + "s")
+                .checked();
         cluster.quireWithInput("job\n", "produce", "jobs").checked();
         return start("queue", "consume", "jobs", "--exec", command);
     }

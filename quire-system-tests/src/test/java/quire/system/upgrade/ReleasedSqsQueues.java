@@ -14,6 +14,9 @@ public final class ReleasedSqsQueues {
         assertThat(samples.count(SqsSamples.TASKS)).isEqualTo(4);
         assertThat(samples.receive(SqsSamples.TASKS, 3)).containsExactlyInAnyOrder("released 2", "new 1", "delayed 1");
         assertThat(samples.count(SqsSamples.DEAD)).isOne();
-        assertThat(samples.receive(SqsSamples.DEAD, 1)).singleElement().asString().startsWith("dead ");
+        assertThat(samples.receive(SqsSamples.DEAD, 1))
+                .singleElement()
+                .asString()
+                .startsWith("dead ");
     }
 }

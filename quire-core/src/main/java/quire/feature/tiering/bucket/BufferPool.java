@@ -1,12 +1,12 @@
 package quire.feature.tiering.bucket;
 
-import java.util.IdentityHashMap;
-import java.util.Collections;
-import java.util.Set;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +58,8 @@ final class BufferPool implements Buffers {
 
     private synchronized @Nullable ByteBuffer reuse(int sizeClass) {
         ByteBuffer buffer = idle.get(sizeClass).pollLast();
- idleOnes.remove(buffer);
- return buffer;
+        idleOnes.remove(buffer);
+        return buffer;
     }
 
     /** Lets go of idle buffers of other sizes, if that is needed. Returns whether there is room for a new one. */
@@ -67,8 +67,8 @@ final class BufferPool implements Buffers {
         for (ArrayDeque<ByteBuffer> others : idle.reversed()) {
             while (!others.isEmpty() && directBytes + bytes > maxDirectBytes) {
                 ByteBuffer dropped = others.removeLast();
-idleOnes.remove(dropped);
-directBytes -= dropped.capacity();
+                idleOnes.remove(dropped);
+                directBytes -= dropped.capacity();
             }
         }
         boolean fits = directBytes + bytes <= maxDirectBytes;
