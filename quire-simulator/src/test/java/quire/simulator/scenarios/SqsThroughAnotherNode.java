@@ -43,7 +43,7 @@ abstract class SqsThroughAnotherNode extends QueueStory {
     }
 
     final void beginAgainUnfinalised() {
-        beginAgainOn(SimulatedCluster.withNodes(4).unfinalised());
+        beginAgainOn(SimulatedCluster.withNodes(4).unfinalisedAt(3));
     }
 
     final SimulatedPartition createQueue(String name) {
