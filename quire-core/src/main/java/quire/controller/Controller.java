@@ -46,7 +46,10 @@ public final class Controller implements Quorum.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
     private static final int HISTORY_BYTES = 4 << 20;
     /** It leaves room in the message for the rest of the metadata. */
-    private static final int CATALOG_BYTES_AT_ONCE = MessageCodec.MAX_BYTES / 8 * 7;
+    private static final int LARGEST_SNAPSHOT_BYTES = MessageCodec.MAX_BYTES / 8 * 7;
+
+    /** All nodes may start at once, and each part is on the heap several times while it is sent. */
+    private static final int CATALOG_PART_BYTES = 4 << 20;
 
     private final ControllerConfig config;
     private final Quorum quorum;
@@ -223,8 +226,7 @@ public final class Controller implements Quorum.Listener {
         if (awaitingCatalog.add(node)) {
             byte[] outline = state.outline();
             CatalogImage image = images.image();
-            sendOnceEncoded(
-                    node, () -> new Outset(outline, image.beyond(digests).upTo(CATALOG_BYTES_AT_ONCE)));
+            sendOnceEncoded(node, () -> new Outset(outline, image.beyond(digests, CATALOG_PART_BYTES)));
         }
     }
 
@@ -234,7 +236,7 @@ public final class Controller implements Quorum.Listener {
             sendOnceEncoded(to.node(), () -> {
                 byte[] whole = snapshot.get();
                 // Only a node that has no metadata takes the catalog in parts.
-                return whole.length <= CATALOG_BYTES_AT_ONCE
+                return whole.length <= LARGEST_SNAPSHOT_BYTES
                         ? new Backlog(whole, List.of())
                         : new ControlMessage.Rejection(
                                 to,

@@ -13,6 +13,7 @@ import quire.model.codec.MalformedException;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
 import quire.model.metadata.AdminResult.Code;
+import quire.model.metadata.CatalogRoom;
 import quire.model.metadata.Change;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.GroupSettings;
@@ -65,9 +66,10 @@ public final class AdminCommandExecutor {
         this.resetCapacity = resetCapacity;
         this.aboutDisks = aboutDisks;
         this.movePartitions = movePartitions;
-        this.catalog = new CatalogEditor(state.catalog(), pending, pool, topicNames::deleting);
-        this.tenants = new TenantEditor(state.catalog().tenants(), catalog, pending);
-        this.groups = new GroupEditor(state.catalog(), pending);
+        var heap = new CatalogRoom(state.catalog(), pending.topology());
+        this.catalog = new CatalogEditor(state.catalog(), pending, heap, pool, topicNames::deleting);
+        this.tenants = new TenantEditor(state.catalog().tenants(), catalog, pending, heap);
+        this.groups = new GroupEditor(state.catalog(), pending, heap);
         this.nextProducerId = state.nextProducerId();
     }
 

@@ -19,6 +19,8 @@ import quire.model.metadata.AdminCommand.GrowTopic;
 import quire.model.metadata.AdminResult;
 import quire.model.metadata.AdminResult.Code;
 import quire.model.metadata.Catalog;
+import quire.model.metadata.CatalogRoom;
+import quire.model.metadata.CatalogWeight;
 import quire.model.metadata.Change;
 import quire.model.metadata.PartitionLimits;
 import quire.model.metadata.Topic;
@@ -27,6 +29,7 @@ import quire.model.metadata.Topic;
 final class CatalogEditor {
     private final Catalog catalog;
     private final PendingCommit pending;
+    private final CatalogRoom heap;
     private final PartitionAssigner assigner;
     private final Map<String, Topic> created = new HashMap<>();
     private final Map<String, List<Topic>> createdByTenant = new HashMap<>();
@@ -40,10 +43,12 @@ final class CatalogEditor {
     private PartitionLimits.Counts counts;
 
     /** @param onDeletion is given the name of each topic that it deletes */
-    CatalogEditor(Catalog catalog, PendingCommit pending, JournalPool pool, Consumer<String> onDeletion) {
+    CatalogEditor(
+            Catalog catalog, PendingCommit pending, CatalogRoom heap, JournalPool pool, Consumer<String> onDeletion) {
         this.onDeletion = onDeletion;
         this.catalog = catalog;
         this.pending = pending;
+        this.heap = heap;
         this.assigner = new PartitionAssigner(catalog, pending, pool);
         this.nextTopicNumber = catalog.nextTopicNumber();
         this.counts = PartitionLimits.Counts.of(catalog);
@@ -72,7 +77,11 @@ final class CatalogEditor {
                     ? AdminResult.ok(named.number())
                     : AdminResult.refused(Code.ALREADY_EXISTS, "topic '" + command.name() + "' already exists");
         }
-        AdminResult room = checkRoom(command.name(), 0, command.partitions());
+        AdminResult room = checkRoom(
+                command.name(),
+                0,
+                command.partitions(),
+                CatalogWeight.ofTopic(command.name(), command.partitions(), command.settings()));
         if (!room.isOk()) {
             return room;
         }
@@ -109,7 +118,11 @@ final class CatalogEditor {
         if (command.partitions() == topic.partitionCount()) {
             return AdminResult.ok(topic.number());
         }
-        AdminResult room = checkRoom(topic.name(), topic.partitionCount(), command.partitions());
+        AdminResult room = checkRoom(
+                topic.name(),
+                topic.partitionCount(),
+                command.partitions(),
+                CatalogWeight.ofPartitions(command.partitions() - topic.partitionCount()));
         return room.isOk()
                 ? put(grown(topic, command.partitions()).numberedFrom(topic.partitionCount(), nextTopicNumber++))
                 : room;
@@ -123,6 +136,9 @@ final class CatalogEditor {
         Map<String, String> settings = new HashMap<>(topic.settings());
         command.unset().forEach(settings::remove);
         settings.putAll(command.set());
+        if (!heap.tryTake(CatalogWeight.of(settings) - CatalogWeight.of(topic.settings()))) {
+            return CatalogRoom.FULL;
+        }
         return settings.equals(topic.settings()) ? AdminResult.ok(topic.number()) : put(topic.withSettings(settings));
     }
 
@@ -148,9 +164,10 @@ final class CatalogEditor {
         return catalog.forgotten().hasAnyOf(tenant);
     }
 
-    private AdminResult checkRoom(String topic, int had, int wanted) {
-        return PartitionLimits.check(
+    private AdminResult checkRoom(String topic, int had, int wanted, long weight) {
+        AdminResult result = PartitionLimits.check(
                 topic, had, wanted, counts, this::partitionsOf, catalog.tenants(), pending.topology());
+        return !result.isOk() || topic.equals(Topic.GROUPS) || heap.tryTake(weight) ? result : CatalogRoom.FULL;
     }
 
     private long partitionsOf(String tenant) {

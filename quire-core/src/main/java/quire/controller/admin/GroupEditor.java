@@ -6,6 +6,8 @@ import quire.controller.commit.PendingCommit;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
 import quire.model.metadata.Catalog;
+import quire.model.metadata.CatalogRoom;
+import quire.model.metadata.CatalogWeight;
 import quire.model.metadata.Change;
 import quire.model.metadata.GroupSettings;
 import quire.model.metadata.Quota;
@@ -15,12 +17,14 @@ import quire.model.metadata.Topic;
 final class GroupEditor {
     private final Catalog committed;
     private final PendingCommit pending;
+    private final CatalogRoom heap;
     private final Map<String, GroupSettings> edited = new HashMap<>();
     private final Map<String, Integer> rowsByTenant = new HashMap<>();
 
-    GroupEditor(Catalog committed, PendingCommit pending) {
+    GroupEditor(Catalog committed, PendingCommit pending, CatalogRoom heap) {
         this.committed = committed;
         this.pending = pending;
+        this.heap = heap;
     }
 
     AdminResult configure(AdminCommand.ConfigureGroup command) {
@@ -41,6 +45,9 @@ final class GroupEditor {
                     AdminResult.Code.OVER_QUOTA,
                     "at most %d of tenant %s's groups may have settings, which is the lower of its quotas of groups and partitions"
                             .formatted(limit, tenant));
+        }
+        if (!heap.tryTake(CatalogWeight.of(after) - CatalogWeight.of(before))) {
+            return CatalogRoom.FULL;
         }
         if (!after.equals(before)) {
             edited.put(command.group(), after);

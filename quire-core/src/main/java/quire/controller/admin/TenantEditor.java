@@ -11,6 +11,8 @@ import quire.model.metadata.Acl;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
 import quire.model.metadata.AdminResult.Code;
+import quire.model.metadata.CatalogRoom;
+import quire.model.metadata.CatalogWeight;
 import quire.model.metadata.Change;
 import quire.model.metadata.Login;
 import quire.model.metadata.Quota;
@@ -31,13 +33,15 @@ final class TenantEditor {
     private final Tenants committed;
     private final CatalogEditor topics;
     private final PendingCommit pending;
+    private final CatalogRoom heap;
     private final Map<String, Tenant> edited = new HashMap<>();
     private final Map<String, TenantAcls> editedAcls = new HashMap<>();
 
-    TenantEditor(Tenants committed, CatalogEditor topics, PendingCommit pending) {
+    TenantEditor(Tenants committed, CatalogEditor topics, PendingCommit pending, CatalogRoom heap) {
         this.committed = committed;
         this.topics = topics;
         this.pending = pending;
+        this.heap = heap;
     }
 
     AdminResult execute(TenantCommand command) {
@@ -111,6 +115,9 @@ final class TenantEditor {
             return put(tenant);
         }
         if (decision.change() instanceof Change.PutAcls put && !put.row().acls().equals(acls.acls())) {
+            if (!heap.tryTake(CatalogWeight.of(put.row()) - CatalogWeight.of(acls))) {
+                return CatalogRoom.FULL;
+            }
             editedAcls.put(name, put.row());
             pending.add(put);
         }
@@ -200,9 +207,20 @@ final class TenantEditor {
                     "%s can have %d logins, named %s or %s.LABEL".formatted(name, Tenant.MAX_LOGINS, name, name));
         }
         Tenant row = current(name) instanceof Tenant before ? tenant.rememberingRolesIn(before) : tenant;
+        if (addsLogin(row) && !heap.tryTake(CatalogWeight.of(row) - CatalogWeight.of(current(name)))) {
+            return CatalogRoom.FULL;
+        }
         edited.put(name, row);
         pending.add(new Change.PutTenant(row));
         return AdminResult.OK;
+    }
+
+    /** A new password, a quota or a suspension is never refused for its weight, since it may be what stops a tenant. */
+    private boolean addsLogin(Tenant row) {
+        return row.logins().size()
+                > (current(row.name()) instanceof Tenant before
+                        ? before.logins().size()
+                        : 0);
     }
 
     private @Nullable Tenant current(String name) {

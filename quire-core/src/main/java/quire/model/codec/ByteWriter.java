@@ -20,6 +20,9 @@ public final class ByteWriter {
     private ByteBuffer buffer;
     private List<Summed> summed = List.of();
 
+    /** While it only measures, the bytes that it has let go of. Otherwise -1. */
+    private int droppedBytes = -1;
+
     public ByteWriter() {
         this(128);
     }
@@ -31,6 +34,16 @@ public final class ByteWriter {
     /** Writes from the start of the caller's buffer, and moves to an array of its own if that is too small. */
     public ByteWriter(ByteBuffer target) {
         buffer = target;
+    }
+
+    /** Runs the body twice, and takes no more memory than the result. An array that grows and is then copied takes three times that. */
+    public static byte[] large(Consumer<ByteWriter> body) {
+        var measuring = new ByteWriter();
+        measuring.droppedBytes = 0;
+        body.accept(measuring);
+        var out = new ByteWriter(measuring.droppedBytes + measuring.size());
+        body.accept(out);
+        return out.buffer.hasRemaining() ? out.toArray() : out.buffer.array();
     }
 
     public ByteWriter int8(int value) {
@@ -110,7 +123,9 @@ public final class ByteWriter {
     public <T> ByteWriter struct(T value, BiConsumer<T, ByteWriter> write) {
         int start = int32(0).size();
         write.accept(value, this);
-        buffer.putInt(start - Integer.BYTES, size() - start);
+        if (droppedBytes < 0) {
+            buffer.putInt(start - Integer.BYTES, size() - start);
+        }
         return this;
     }
 
@@ -182,9 +197,19 @@ public final class ByteWriter {
 
     private ByteBuffer room(int bytes) {
         if (buffer.remaining() < bytes) {
+            makeRoom(bytes);
+        }
+        return buffer;
+    }
+
+    private void makeRoom(int bytes) {
+        if (droppedBytes >= 0) {
+            droppedBytes += size();
+            buffer.clear();
+        }
+        if (buffer.remaining() < bytes) {
             buffer = ByteBuffer.allocate(Math.max(buffer.capacity() * 2, buffer.position() + bytes))
                     .put(buffer.flip());
         }
-        return buffer;
     }
 }

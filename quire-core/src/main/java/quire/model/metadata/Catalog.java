@@ -40,6 +40,7 @@ public final class Catalog {
     private volatile long nextTopicNumber = 1;
     private volatile List<Lineage.Skip> skips = List.of();
     private volatile int partitionCount;
+    private volatile long topicsWeight;
     private volatile long firstProducerIdAfterRebirths;
     private long revision;
     private long routeChanges;
@@ -164,6 +165,10 @@ public final class Catalog {
         return partitionCount;
     }
 
+    long topicsWeight() {
+        return topicsWeight;
+    }
+
     /** No topic here has a higher {@link Topic#firstNewProducerId}. */
     public long firstProducerIdAfterRebirths() {
         return firstProducerIdAfterRebirths;
@@ -222,6 +227,7 @@ public final class Catalog {
     Topic put(Topic topic) {
         revision++;
         Topic before = topics.put(topic);
+        topicsWeight += CatalogWeight.of(topic) - CatalogWeight.of(before);
         shelves.raise(topic);
         skipNumbersBelow(topic.number() + 1);
         firstProducerIdAfterRebirths = Math.max(firstProducerIdAfterRebirths, topic.firstNewProducerId());
@@ -241,6 +247,7 @@ public final class Catalog {
             revision++;
             shelves.raise(topic);
             countPartitions(topic, 0, -1);
+            topicsWeight -= CatalogWeight.of(topic);
             deletedNameHashes.addLast(topic.name().hashCode());
         }
         return topic;
@@ -335,6 +342,7 @@ public final class Catalog {
         pinnedByJournal.putAll(other.pinnedByJournal);
         movedInto.putAll(other.movedInto);
         partitionCount = other.partitionCount;
+        topicsWeight = other.topicsWeight;
         firstProducerIdAfterRebirths = other.firstProducerIdAfterRebirths;
         topics = other.topics;
         skipNumbersBelow(other.nextTopicNumber);

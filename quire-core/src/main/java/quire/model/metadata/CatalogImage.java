@@ -2,6 +2,7 @@ package quire.model.metadata;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.lang.ref.SoftReference;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -11,8 +12,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -37,41 +38,36 @@ public final class CatalogImage {
 
     private final List<Shelf> shelves;
 
-    /** It is encoded by the first thread that needs its bytes. */
+    /** It is encoded by the first thread that needs its bytes, and again if the heap has needed their room since. */
     private static final class Shelf {
-        private @Nullable Rows unencoded;
-        private byte[] bytes = SAME;
-        private byte[] digest = SAME;
+        private final Supplier<byte[]> encoding;
+        private SoftReference<byte[]> encoded = new SoftReference<>(null);
+        private byte @Nullable [] digest;
 
         /** @param rows in any order, but for the routes */
         Shelf(Rows rows) {
-            unencoded = rows;
+            encoding = () -> new ByteWriter().struct(rows.sorted(), Rows::write).toArray();
         }
 
-        Shelf(byte[] encoded) {
-            hold(encoded);
-        }
-
-        private void hold(byte[] encoded) {
-            bytes = encoded;
-            digest = digestOf(List.of(encoded));
-            unencoded = null;
+        Shelf(byte[] bytes) {
+            encoding = () -> bytes;
+            digest = digestOf(List.of(bytes));
         }
 
         synchronized byte[] bytes() {
-            encode();
+            byte[] bytes = encoded.get();
+            if (bytes == null) {
+                bytes = encoding.get();
+                encoded = new SoftReference<>(bytes);
+            }
             return bytes;
         }
 
         synchronized byte[] digest() {
-            encode();
-            return digest;
-        }
-
-        private void encode() {
-            if (unencoded != null) {
-                hold(new ByteWriter().struct(unencoded.sorted(), Rows::write).toArray());
+            if (digest == null) {
+                digest = digestOf(List.of(bytes()));
             }
+            return digest;
         }
     }
 
@@ -142,17 +138,6 @@ public final class CatalogImage {
                             .mapToInt(shelf -> Integer.BYTES + shelf.length)
                             .sum()
                     + fingerprint.length;
-        }
-
-        /** As many of the shelves as fit, and at least one. The receiver asks again for the rest. */
-        public Difference upTo(int maxBytes) {
-            List<byte[]> some = new ArrayList<>();
-            long bytes = 0;
-            for (byte[] shelf : shelves) {
-                some.add(bytes == 0 || bytes + shelf.length <= maxBytes ? shelf : SAME);
-                bytes += shelf.length;
-            }
-            return new Difference(some, fingerprint);
         }
 
         public boolean isEmpty() {
@@ -226,9 +211,7 @@ public final class CatalogImage {
     }
 
     public byte[] encode() {
-        return MetadataFormat.start()
-                .list(shelves, (shelf, o) -> o.bytes(shelf.bytes()))
-                .toArray();
+        return MetadataFormat.large(out -> out.list(shelves, (shelf, o) -> o.bytes(shelf.bytes())));
     }
 
     /** Takes any bytes. It needs no stored checksum, since a damaged shelf's digest matches nobody's. */
@@ -251,15 +234,21 @@ public final class CatalogImage {
 
     /** What the holder of an image with these digests lacks of this one. */
     public Difference beyond(List<byte[]> theirs) {
-        return new Difference(
-                IntStream.range(0, SHELVES)
-                        .mapToObj(i -> i < theirs.size()
-                                        && Arrays.equals(
-                                                theirs.get(i), shelves.get(i).digest())
-                                ? SAME
-                                : shelves.get(i).bytes())
-                        .toList(),
-                fingerprint());
+        return beyond(theirs, Integer.MAX_VALUE);
+    }
+
+    /** As many of those shelves as fit, and at least one. The receiver asks again for the rest. */
+    public Difference beyond(List<byte[]> theirs, int maxBytes) {
+        List<byte[]> some = new ArrayList<>();
+        long bytes = 0;
+        for (int i = 0; i < SHELVES; i++) {
+            boolean isHeld = i < theirs.size()
+                    && Arrays.equals(theirs.get(i), shelves.get(i).digest());
+            byte[] shelf = isHeld || bytes > maxBytes ? SAME : shelves.get(i).bytes();
+            some.add(bytes == 0 || bytes + shelf.length <= maxBytes ? shelf : SAME);
+            bytes += shelf.length;
+        }
+        return new Difference(some, fingerprint());
     }
 
     /** The topics and tenants on the shelves that the holder of these digests lacks, but for any shelf that is unreadable. */

@@ -300,14 +300,12 @@ public final class ClusterState {
                 .struct(controllers, Controllers::write)
                 .struct(versions, Versions::write)
                 .struct(restoration, Restoration::write);
-        return () -> MetadataFormat.start()
-                .struct(
-                        routes,
-                        (_, out) -> out.append(before)
-                                .structs(routes.all(), Route::write)
-                                .struct(rows, Consumer::accept)
-                                .append(after))
-                .toArray();
+        return () -> MetadataFormat.large(whole -> whole.struct(
+                routes,
+                (_, out) -> out.append(before)
+                        .structs(routes.all(), Route::write)
+                        .struct(rows, Consumer::accept)
+                        .append(after)));
     }
 
     /** Jumps ahead to a snapshot. Returns false, and does nothing, unless it came from this state. */

@@ -14,6 +14,7 @@ public final class ConfiguredGroups {
     private final Map<String, Map<String, GroupSettings>> byTenant = new ConcurrentHashMap<>();
     private final ShelfRevisions shelves;
     private volatile long version;
+    private volatile long weight;
 
     ConfiguredGroups(ShelfRevisions shelves) {
         this.shelves = shelves;
@@ -22,6 +23,10 @@ public final class ConfiguredGroups {
     /** Rises after each change, so that readers may keep what they have worked out. */
     public long version() {
         return version;
+    }
+
+    long weight() {
+        return weight;
     }
 
     /** It has no values if the group has no row. */
@@ -49,6 +54,7 @@ public final class ConfiguredGroups {
         if (of(row.group()).equals(row)) {
             return;
         }
+        weight += CatalogWeight.of(row) - CatalogWeight.of(of(row.group()));
         String tenant = Topic.tenantOf(row.group());
         Map<String, GroupSettings> rows = byTenant.computeIfAbsent(tenant, _ -> new ConcurrentHashMap<>(2));
         rows.compute(row.group(), (_, _) -> row.values().isEmpty() ? null : row);
@@ -62,6 +68,7 @@ public final class ConfiguredGroups {
     void removeTenant(String tenant) {
         if (byTenant.remove(tenant) instanceof Map<String, GroupSettings> rows) {
             rows.keySet().forEach(shelves::raise);
+            weight -= rows.values().stream().mapToLong(CatalogWeight::of).sum();
             version++;
         }
     }

@@ -69,6 +69,6 @@ public record GroupSettings(String group, Map<String, String> values) {
     }
 
     public static GroupSettings read(ByteReader in) {
-        return new GroupSettings(in.string(), in.strings());
+        return new GroupSettings(in.string(), SharedSettings.of(in.strings()));
     }
 }

@@ -2,12 +2,10 @@ package quire.model.metadata;
 
 import java.util.Collection;
 
-/** How much heap a node needs for each thing that it holds. For topics and partitions, that allows three to four times what the manual advises. */
+/** How much heap a node needs for each thing that it holds. For partitions, that allows four times what the manual advises. {@link CatalogWeight} has the rest. */
 public final class HeapLimits {
     /** About three times what each takes, since groups, producers and requests need the rest. */
     public static final int BYTES_PER_WRITTEN_PARTITION = 768;
-
-    private static final int BYTES_PER_TOPIC = 1536;
 
     /** The rows may take twice their weight in memory, and the leader has them twice. */
     public static final int BYTES_PER_QUEUE_BYTE = 16;
@@ -22,11 +20,6 @@ public final class HeapLimits {
     private static final long LEAST_HEAP_BYTES = 64 << 20;
 
     private HeapLimits() {}
-
-    /** Every node holds them all. */
-    static long topics(Topology topology) {
-        return smallestHeap(topology, topology.nodes().keySet()) / BYTES_PER_TOPIC;
-    }
 
     public static long smallestHeap(Topology topology, Collection<Integer> nodes) {
         long smallest = Long.MAX_VALUE;

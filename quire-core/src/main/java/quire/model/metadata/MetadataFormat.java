@@ -1,5 +1,6 @@
 package quire.model.metadata;
 
+import java.util.function.Consumer;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.MalformedException;
@@ -13,6 +14,11 @@ final class MetadataFormat {
 
     static ByteWriter start() {
         return new ByteWriter().int8(VERSION);
+    }
+
+    /** For what holds the whole catalog. The body is run twice. */
+    static byte[] large(Consumer<ByteWriter> body) {
+        return ByteWriter.large(out -> body.accept(out.int8(VERSION)));
     }
 
     /** Returns a reader of what follows the version. */

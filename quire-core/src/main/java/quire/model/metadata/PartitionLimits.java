@@ -40,10 +40,6 @@ public final class PartitionLimits {
         if (had == 0 && inCluster.topics() >= MAX_CLUSTER_TOPICS) {
             return AdminResult.refused(Code.INVALID, "a cluster can have at most " + MAX_CLUSTER_TOPICS + " topics");
         }
-        if (had == 0 && inCluster.topics() >= HeapLimits.topics(topology) && !topic.equals(Topic.GROUPS)) {
-            return AdminResult.refused(
-                    Code.OVER_QUOTA, "the nodes have no heap for another topic; an operator must give them more");
-        }
         if (inCluster.partitions() + wanted - had > MAX_CLUSTER_PARTITIONS) {
             return AdminResult.refused(
                     Code.INVALID, "a cluster can have at most " + MAX_CLUSTER_PARTITIONS + " partitions");

@@ -16,6 +16,7 @@ public final class Tenants {
     private final Map<String, TenantAcls> aclsByName = new ConcurrentHashMap<>();
     private final ShelfRevisions shelves;
     private volatile long version;
+    private volatile long weight;
 
     /** Spares every write a look-up in clusters that have never had a cap. */
     private volatile boolean hasHadRetentionCap;
@@ -39,6 +40,10 @@ public final class Tenants {
     /** Rises after each change, so that readers may keep what they have worked out. 0 if there has been none. */
     public long version() {
         return version;
+    }
+
+    long weight() {
+        return weight;
     }
 
     public @Nullable Tenant named(String name) {
@@ -128,6 +133,7 @@ public final class Tenants {
             hasHadRetentionCap = true;
         }
         Tenant before = byName.put(tenant.name(), tenant);
+        weight += CatalogWeight.of(tenant) - CatalogWeight.of(before);
         noteChange(tenant.name());
         if (!tenant.equals(before)) {
             observer.tenantChanged(tenant.name());
@@ -140,6 +146,7 @@ public final class Tenants {
     void put(TenantAcls row, ClusterState.Observer observer) {
         TenantAcls kept = row.acls().isEmpty() ? null : row;
         if (!Objects.equals(kept, aclsByName.get(row.tenant()))) {
+            weight += CatalogWeight.of(kept) - CatalogWeight.of(aclsByName.get(row.tenant()));
             aclsByName.compute(row.tenant(), (_, _) -> kept);
             noteChange(row.tenant());
             observer.tenantChanged(row.tenant());
@@ -166,7 +173,7 @@ public final class Tenants {
         Set<String> kept = later.stream().map(Tenant::name).collect(Collectors.toSet());
         for (String name : byName.keySet()) {
             if (!kept.contains(name)) {
-                byName.remove(name);
+                weight -= CatalogWeight.of(byName.remove(name));
                 noteChange(name);
             }
         }

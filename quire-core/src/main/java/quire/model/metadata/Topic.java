@@ -3,7 +3,6 @@ package quire.model.metadata;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -86,7 +85,7 @@ public final class Topic {
             TopicWriters writers,
             int highestEarlierBatchLimit) {
         this.name = name;
-        this.tenant = name.equals(GROUPS) ? GROUPS : tenantOf(name);
+        this.tenant = name.equals(GROUPS) ? GROUPS : tenantOf(name).intern();
         this.number = number;
         this.salt = salt;
         this.id = new UUID(salt, salt < 0 ? HashCommon.murmurHash3(salt + name.hashCode()) : number);
@@ -99,7 +98,7 @@ public final class Topic {
                 (int) Math.max(highestEarlierBatchLimit, numericSetting(settings, MAX_MESSAGE_BYTES, 0));
         this.retentionMillis = numericSetting(settings, RETENTION_MS, DEFAULT_RETENTION_MILLIS);
         this.retentionBytes = numericSetting(settings, RETENTION_BYTES, UNLIMITED);
-        this.cleanup = CleanupPolicy.of(settings);
+        this.cleanup = SharedSettings.of(CleanupPolicy.of(settings));
     }
 
     /** The tenant that owns a topic or group of this name. */
@@ -316,16 +315,9 @@ public final class Topic {
                 firstNewProducerId,
                 journals,
                 additions,
-                interned(in.strings()),
+                SharedSettings.of(in.strings()),
                 in.constant(TopicWriters.values()),
                 in.int32());
-    }
-
-    /** Most topics have the same few settings, which would otherwise take more memory than all the rest of a topic. */
-    private static Map<String, String> interned(Map<String, String> settings) {
-        Map<String, String> shared = new HashMap<>();
-        settings.forEach((key, value) -> shared.put(key.intern(), value.intern()));
-        return shared;
     }
 
     static long numericSetting(Map<String, String> settings, String key, long fallback) {

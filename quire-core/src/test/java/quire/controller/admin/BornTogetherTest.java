@@ -17,6 +17,7 @@ import quire.controller.placement.JournalPool;
 import quire.controller.placement.PoolLayout;
 import quire.model.metadata.Address;
 import quire.model.metadata.AdminCommand;
+import quire.model.metadata.CatalogRoom;
 import quire.model.metadata.Change;
 import quire.model.metadata.ChangeSet;
 import quire.model.metadata.ClusterState;
@@ -161,7 +162,8 @@ class BornTogetherTest {
 
     private void commit(Consumer<CatalogEditor> edits) {
         var pending = new PendingCommit(state.topology());
-        edits.accept(new CatalogEditor(state.catalog(), pending, pool, _ -> {}));
+        edits.accept(new CatalogEditor(
+                state.catalog(), pending, new CatalogRoom(state.catalog(), pending.topology()), pool, _ -> {}));
         apply(pending.changes());
     }
 

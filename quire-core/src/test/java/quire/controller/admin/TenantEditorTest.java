@@ -23,6 +23,7 @@ import quire.model.metadata.AdminResult;
 import quire.model.metadata.AdminResult.Code;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.CatalogImage;
+import quire.model.metadata.CatalogRoom;
 import quire.model.metadata.Change;
 import quire.model.metadata.ChangeSet;
 import quire.model.metadata.ClusterState;
@@ -57,9 +58,10 @@ class TenantEditorTest {
     /** All in one commit, which travels as bytes. */
     private List<Code> commit(AdminCommand... commands) {
         var pending = new PendingCommit(state.topology());
-        var topics = new CatalogEditor(state.catalog(), pending, new JournalPool(PoolLayout.of(0, 4)), _ -> {});
-        var tenants = new TenantEditor(state.catalog().tenants(), topics, pending);
-        var groups = new GroupEditor(state.catalog(), pending);
+        var heap = new CatalogRoom(state.catalog(), pending.topology());
+        var topics = new CatalogEditor(state.catalog(), pending, heap, new JournalPool(PoolLayout.of(0, 4)), _ -> {});
+        var tenants = new TenantEditor(state.catalog().tenants(), topics, pending, heap);
+        var groups = new GroupEditor(state.catalog(), pending, heap);
         List<Code> codes = new ArrayList<>();
         for (AdminCommand command : commands) {
             var bytes = new ByteWriter();

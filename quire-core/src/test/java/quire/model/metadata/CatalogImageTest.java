@@ -80,7 +80,7 @@ class CatalogImageTest {
 
         for (int part = 0; part < 8; part++) {
             commit(someChange());
-            var some = CatalogImage.of(catalog).beyond(gathered.digests()).upTo(limit);
+            var some = CatalogImage.of(catalog).beyond(gathered.digests(), limit);
             assertThat(some.shelves().stream().mapToInt(shelf -> shelf.length).sum())
                     .isLessThanOrEqualTo(limit);
             gathered = gathered.with(some);

@@ -2,19 +2,30 @@ package quire.simulator.scenarios;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quire.feature.heap.HeapMessage.HeapUsage;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueResult;
 import quire.model.Outcome;
+import quire.model.metadata.Acl;
+import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
-import quire.model.metadata.ClusterState;
-import quire.model.metadata.PartitionLimits;
+import quire.model.metadata.CatalogRoom;
+import quire.model.metadata.GroupSettings;
+import quire.model.metadata.Login;
+import quire.model.metadata.Quota;
+import quire.model.metadata.Tenant;
+import quire.model.metadata.TenantCommand;
+import quire.model.metadata.TenantId;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
@@ -75,13 +86,71 @@ class HeapLimitsTest {
 
     @Test
     void aTopicThatTheHeapHasNoRoomForIsRefused() {
-        assertThat(creationAmong(43_689)).matches(AdminResult::isOk);
-        assertThat(creationAmong(43_690).message()).contains("heap");
+        assertThat(fill(n -> creation("t" + n, Map.of()))).isBetween(43_680, 43_690);
     }
 
-    private AdminResult creationAmong(int topics) {
-        var counts = new PartitionLimits.Counts(topics, topics);
-        return PartitionLimits.check(
-                "new", 0, 1, counts, _ -> 0, new ClusterState().catalog().tenants(), cluster.topology());
+    @Test
+    void topicsWithSettingsFillItSooner() {
+        Map<String, String> settings =
+                IntStream.range(0, 8).boxed().collect(toMap(n -> "a.setting.of.topics." + n, _ -> "86400000"));
+
+        assertThat(fill(n -> creation("t" + n, settings))).isBetween(15_000, 20_000);
+    }
+
+    @Test
+    void aFullCatalogTakesNoRowOfAnyKindButCanStillBeThinnedOut() {
+        var owner = new Login("acme", "secret");
+        var acl = new Acl(2, "orders", false, Acl.ANY, Acl.ANY, 3, true);
+        cluster.administer(new TenantCommand.Create(new Tenant("acme", List.of(owner), Map.of()), 1));
+        long orders = cluster.administer(creation("acme.orders", Map.of())).value();
+
+        assertThat(fill(n -> groupSetting(n + "g".repeat(1000)))).isBetween(5000, 15_000);
+        var _ = fill(n -> groupSetting("g" + n));
+
+        String large = "9".repeat(200);
+        List<AdminCommand> additions = List.of(
+                creation("acme.more", Map.of()),
+                new AdminCommand.GrowTopic(orders, 100),
+                new AdminCommand.ConfigureTopic(orders, Map.of("a.setting", large), List.of()),
+                new TenantCommand.Create(new Tenant("shop", List.of(new Login("shop", large)), Map.of()), 2),
+                new TenantCommand.SetVerifier(owner, "acme.app", "", large),
+                new TenantCommand.ChangeAcls(owner, List.of(acl), List.of()));
+        assertThat(additions)
+                .allSatisfy(command -> assertThat(cluster.administer(command)).isEqualTo(CatalogRoom.FULL));
+        assertThat(Stream.of(
+                                new TenantCommand.PutLogin(new Login("acme", large)),
+                                new TenantCommand.SetQuotas("acme", Map.of(Quota.PARTITIONS, 1L)),
+                                new TenantCommand.SetSuspended("acme", true),
+                                new TenantCommand.Delete("acme", true),
+                                groupSetting("room.again"))
+                        .map(cluster::administer))
+                .allMatch(AdminResult::isOk);
+    }
+
+    private static AdminCommand creation(String name, Map<String, String> settings) {
+        return new AdminCommand.CreateTopic(name, 1, settings, 1);
+    }
+
+    private static AdminCommand groupSetting(String group) {
+        return new AdminCommand.ConfigureGroup(
+                group, TenantId.NONE, Map.of(GroupSettings.START, "earliest"), List.of());
+    }
+
+    /** Returns how many commands were carried out before the heap was full. */
+    private int fill(IntFunction<AdminCommand> command) {
+        int done = 0;
+        while (done < 50_000) {
+            List<AdminCommand> some =
+                    IntStream.range(done, done + 500).mapToObj(command).toList();
+            for (AdminResult result :
+                    cluster.await(cluster.activeController().broker().administer(some, 30_000))) {
+                if (!result.isOk()) {
+                    assertThat(result.message()).contains("heap");
+                    return done;
+                }
+                done++;
+            }
+        }
+        return done;
     }
 }
