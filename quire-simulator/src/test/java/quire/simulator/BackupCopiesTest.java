@@ -13,9 +13,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quire.feature.tiering.read.TierVerifier;
-import quire.feature.tiering.read.TierVerifier.Cursor;
 import quire.feature.tiering.state.Tiers;
-import quire.feature.tiering.status.TierInspector;
 import quire.model.metadata.AdminCommand;
 import quire.spi.BucketSettings;
 
@@ -259,6 +257,21 @@ class BackupCopiesTest {
     }
 
     @Test
+    void verificationNamesLostBackupsAndHasThemMadeAgain() {
+        orders.fill(3);
+        cluster.runFor(ofMillis(5 * PERIOD_MILLIS));
+        cluster.bucket().objects().keySet().removeIf(key -> key.startsWith("backup/"));
+
+        assertThat(cluster.topology().journals().stream().flatMap(row -> Remains.verify(cluster, row.id()).stream()))
+                .hasSize(cluster.topology().journals().size() + 1)
+                .allMatch(TierVerifier.Fault::isOfBackup);
+
+        cluster.runFor(ofMillis(PERIOD_MILLIS));
+        assertThat(verify()).isEmpty();
+        assertThat(read(restore(), orders)).hasSize(3);
+    }
+
+    @Test
     void backupsThatTheBucketLosesAreMadeAgainEvenInAnIdleCluster() {
         orders.fill(3);
         cluster.runFor(ofMillis(10 * PERIOD_MILLIS));
@@ -289,16 +302,6 @@ class BackupCopiesTest {
     }
 
     private List<TierVerifier.Fault> verify() {
-        List<TierVerifier.Fault> faults = new ArrayList<>();
-        for (Cursor from = Cursor.START; from != null; ) {
-            var stretch = cluster.await(orders.leader()
-                            .broker()
-                            .service(TierInspector.class)
-                            .verify(orders.journal(), from, false))
-                    .orElseThrow();
-            faults.addAll(stretch.faults());
-            from = stretch.next();
-        }
-        return faults;
+        return Remains.verify(cluster, orders.journal());
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,6 +18,8 @@ import quire.broker.LedJournal;
 import quire.feature.tiering.backup.BackupService;
 import quire.feature.tiering.backup.OperatorErrand;
 import quire.feature.tiering.backup.Restore;
+import quire.feature.tiering.read.TierVerifier;
+import quire.feature.tiering.status.TierInspector;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
@@ -101,6 +104,20 @@ record Remains(Map<String, byte[]> objects, long clusterId, String prefix, long 
         restored.runUntil(
                 () -> backups(restored).takeOver(new Errand(restored, UnaryOperator.identity()), isSaidToBeStopped),
                 LIMIT);
+    }
+
+    /** As {@code quire tier verify}. */
+    static List<TierVerifier.Fault> verify(SimulatedCluster cluster, int journal) {
+        List<TierVerifier.Fault> faults = new ArrayList<>();
+        TierInspector leader = cluster.node(cluster.topology().journal(journal).leader())
+                .broker()
+                .service(TierInspector.class);
+        for (TierVerifier.Cursor from = TierVerifier.Cursor.START; from != null; ) {
+            var stretch = cluster.await(leader.verify(journal, from, false)).orElseThrow();
+            faults.addAll(stretch.faults());
+            from = stretch.next();
+        }
+        return faults;
     }
 
     private static BackupService backups(SimulatedCluster cluster) {

@@ -7,17 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,7 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quire.feature.tiering.backup.FirstVersionBackups;
 import quire.feature.tiering.backup.Restore;
 import quire.feature.tiering.backup.RestorePlan;
-import quire.model.Outcome;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
 import quire.model.metadata.Tenant;
@@ -34,91 +29,12 @@ import quire.model.metadata.TenantCommand;
 import quire.spi.BucketSettings;
 
 /** A restore has every message from before the time that it states, or says beforehand what it would lack and changes nothing. */
-class RestorePlanTest {
-    private static final long PERIOD_MILLIS = 3000;
-    private static final BucketSettings SETTINGS =
-            new BucketSettings(500, PERIOD_MILLIS, 16 << 10, 2 << 10, 1 << 20, 600_000);
-    private static final Map<String, String> COMPACTED =
-            Map.of("cleanup.policy", "compact,delete", "max.compaction.lag.ms", "500");
-
-    private record Message(
-            SimulatedPartition partition, String topic, long offset, String key, long acknowledgedMillis) {}
-
-    /** Of all that lies before the offset. */
-    private record Deletion(SimulatedPartition partition, long offset, long askedMillis) {}
-
-    private final List<Message> messages = new ArrayList<>();
-    private final List<Deletion> deletions = new ArrayList<>();
-
-    private static SimulatedCluster start(long seed) {
-        return SimulatedCluster.withNodes(3).seed(seed).bucket(SETTINGS).start();
-    }
-
+class RestorePlanTest extends RestoreStory {
     private static Remains remainsAtVersion(int version, SimulatedCluster old) {
         if (version == 1) {
             FirstVersionBackups.rewrite(old.bucket().objects(), old.node(0).bucketKey);
         }
         return Remains.of(old);
-    }
-
-    private void write(SimulatedPartition partition) {
-        String key = "key" + messages.size() % 7;
-        Attempt attempt = partition.produce(key + "=" + partition + " " + messages.size());
-        if (attempt.awaitOutcome() == Outcome.OK) {
-            messages.add(new Message(
-                    partition,
-                    partition.topic().name(),
-                    attempt.awaitAcknowledged(),
-                    key,
-                    partition.cluster.wallMillis()));
-        }
-    }
-
-    private void writeFor(long millis, SimulatedPartition... partitions) {
-        for (long passed = 0; passed < millis; passed += 100) {
-            Stream.of(partitions).forEach(this::write);
-            partitions[0].cluster.runFor(ofMillis(100));
-        }
-    }
-
-    private void deleteTopic(SimulatedPartition partition) {
-        deletions.add(new Deletion(partition, Long.MAX_VALUE, partition.cluster.wallMillis()));
-        partition.cluster.administer(
-                new AdminCommand.DeleteTopic(partition.topic().number()));
-    }
-
-    private void deleteRecords(SimulatedPartition partition, long offset) {
-        partition.cluster.runUntil(partition::isServed, ofSeconds(60));
-        deletions.add(new Deletion(partition, offset, partition.cluster.wallMillis()));
-        var _ = partition.trimVia(partition.leader(), offset);
-        partition.cluster.runFor(ofMillis(200));
-    }
-
-    private static Remains.Restored restore(SimulatedCluster old, OptionalLong asOfMillis) {
-        return Remains.of(old).restore(-1, asOfMillis, BackupWorkload::keepingAll);
-    }
-
-    private void assertComplete(Remains.Restored restored) {
-        Map<Long, NavigableMap<Long, KeyedRecord>> read = new HashMap<>();
-        restored.cluster().partitions().forEach(partition -> read.put(partition.id(), Remains.readAll(partition)));
-        assertThat(messages.stream()
-                        .filter(message -> message.acknowledgedMillis < restored.completeMillis())
-                        .filter(message ->
-                                restored.missing().stream().noneMatch(line -> line.startsWith(message.topic + ":")))
-                        .filter(message -> deletions.stream()
-                                .noneMatch(deletion -> deletion.partition == message.partition
-                                        && deletion.offset > message.offset
-                                        && deletion.askedMillis < restored.completeMillis()))
-                        .filter(message ->
-                                read
-                                        .getOrDefault(message.partition.id(), new TreeMap<>())
-                                        .tailMap(message.offset)
-                                        .values()
-                                        .stream()
-                                        .noneMatch(record -> record.offset() == message.offset
-                                                || (message.topic.contains("table")
-                                                        && record.text().startsWith(message.key)))))
-                .isEmpty();
     }
 
     static IntStream seeds() {
@@ -180,7 +96,7 @@ class RestorePlanTest {
                     .allMatch(line -> (asOf.isPresent() && line.contains("table"))
                             || deletions.stream()
                                     .anyMatch(deletion -> line.startsWith(
-                                            deletion.partition.topic().name() + ":")));
+                                            deletion.partition().topic().name() + ":")));
         }
 
         assertThat(restored.completeMillis()).isGreaterThan(beganMillis - 4 * PERIOD_MILLIS);

@@ -76,6 +76,7 @@ public final class RestoreCommand implements Runnable {
         output.print(report, () -> """
                 Restored %d tenants, and %d topics with %d partitions and %s of messages.
                 %s%s
+                Only compacted topics and groups were read back; `quire tier verify` reads the rest.
                 Each partition's offsets jump at its next write. Keep the prefix '%s': the messages stay there.
                 Nothing is erased there until you run `quire tier take-over`.""".formatted(
                         report.tenants(),

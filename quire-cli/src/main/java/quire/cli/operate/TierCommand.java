@@ -105,7 +105,8 @@ public final class TierCommand {
         VerifyReport all = journals.stream()
                 .gather(Gatherers.mapConcurrent(
                         cluster.nodes().size(), journal -> verify(journal, cluster, api, isQuick)))
-                .reduce(new VerifyReport(0, 0, List.of(), null), TierCommand::sum);
+                .reduce(new VerifyReport(0, 0, List.of(), null, List.of()), TierCommand::sum);
+        int faults = all.unreadable().size() + all.lostBackups().size();
         output.print(all, () -> {
             var lines = new StringJoiner("\n");
             all.unreadable()
@@ -116,15 +117,14 @@ public final class TierCommand {
                                     lost.firstOffset(),
                                     lost.lastOffset(),
                                     lost.why())));
+            all.lostBackups().forEach(lines::add);
             return lines.add("Checked %d extents with %s of messages: %s."
                     .formatted(
                             all.extents(),
                             Table.bytes(all.bytes()),
-                            all.unreadable().isEmpty()
-                                    ? "all are sound"
-                                    : all.unreadable().size() + " missing or damaged"));
+                            faults == 0 ? "all are sound" : faults + " missing or damaged"));
         });
-        return all.unreadable().isEmpty() ? 0 : CommandFailure.FAILED;
+        return faults == 0 ? 0 : CommandFailure.FAILED;
     }
 
     private static VerifyReport verify(
@@ -133,7 +133,7 @@ public final class TierCommand {
             throw new CommandFailure("journal " + journal.id() + " has no leader; see `quire status`");
         }
         ApiClient node = api.of(leader, ClusterApi.node(leader, cluster).address());
-        var soFar = new VerifyReport(0, 0, List.of(), "");
+        var soFar = new VerifyReport(0, 0, List.of(), "", List.of());
         while (soFar.next() instanceof String from) {
             try {
                 soFar = sum(soFar, node.verifyTier(journal.id(), from, isQuick));
@@ -150,7 +150,9 @@ public final class TierCommand {
                 first.bytes() + second.bytes(),
                 Stream.concat(first.unreadable().stream(), second.unreadable().stream())
                         .toList(),
-                second.next());
+                second.next(),
+                Stream.concat(first.lostBackups().stream(), second.lostBackups().stream())
+                        .toList());
     }
 
     @Command(

@@ -78,8 +78,15 @@ public final class BucketRoutes {
         return Response.json(new VerifyReport(
                 stretch.extents(),
                 stretch.bytes(),
-                stretch.faults().stream().flatMap(this::describe).toList(),
-                stretch.next() instanceof Cursor next ? next.pieceId() + "_" + next.offset() : null));
+                stretch.faults().stream()
+                        .filter(fault -> !fault.isOfBackup())
+                        .flatMap(this::describe)
+                        .toList(),
+                stretch.next() instanceof Cursor next ? next.pieceId() + "_" + next.offset() : null,
+                stretch.faults().stream()
+                        .filter(TierVerifier.Fault::isOfBackup)
+                        .map(TierVerifier.Fault::why)
+                        .toList()));
     }
 
     private static Cursor cursor(String text) {

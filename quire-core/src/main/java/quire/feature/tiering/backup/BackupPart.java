@@ -29,6 +29,7 @@ public final class BackupPart implements JournalPart {
     private final AtomicLong sequence;
     private final RemovalLog removals;
     private @Nullable JournalBackups ofJournal;
+    private @Nullable BackupVerifier verifier;
     private @Nullable CatalogBackups ofCatalog;
     private boolean isLoading;
     private long ledSinceMillis;
@@ -57,12 +58,16 @@ public final class BackupPart implements JournalPart {
 
     @Override
     public void tick(@Nullable ControlLog log) {
+        if (verifier != null) {
+            verifier.tick();
+        }
         if (node.cluster().audit().routesInDoubt()) {
             return;
         }
         if (log != null && log.isOpen()) {
             if (ofJournal == null) {
                 ofJournal = new JournalBackups(node, journal, sequence, removals, ledSinceMillis);
+                verifier = new BackupVerifier(node, journal, ofJournal);
             }
             ofJournal.tick(log);
         }
@@ -100,6 +105,10 @@ public final class BackupPart implements JournalPart {
     @Override
     public void onLeadershipEnded() {
         ofJournal = null;
+        if (verifier != null) {
+            verifier.answerWaiting();
+            verifier = null;
+        }
     }
 
     @Override
@@ -145,17 +154,11 @@ public final class BackupPart implements JournalPart {
         return ofJournal != null && ofJournal.holdsCleaningOf(partitionId);
     }
 
-    /** Reads back the first of the latest backup's copies from the cursor on. Whatever is lost is saved again. */
+    /** Checks the next stretch of the latest backups. Whatever is lost is saved again. */
     public CompletableFuture<TierVerifier.Stretch> verify(TierVerifier.Cursor from, boolean isQuick) {
-        var end = new TierVerifier.Stretch(0, 0, List.of(), null);
-        if (!(ofJournal instanceof JournalBackups backups)) {
-            return completedFuture(end);
-        }
-        return new CopyVerifier(node, backups)
-                .first(from, isQuick)
-                .orElseGet(() -> backups.findLosses()
-                        .thenCompose(_ -> ofCatalog == null ? completedFuture(null) : ofCatalog.findLoss())
-                        .thenApply(_ -> end));
+        return verifier == null
+                ? completedFuture(new TierVerifier.Stretch(0, 0, List.of(), null))
+                : verifier.next(from, isQuick, ofCatalog);
     }
 
     boolean holdsPasses() {

@@ -65,10 +65,16 @@ final class CatalogBackups {
         }
     }
 
-    /** Has the backup made again if the bucket has lost it. */
-    CompletableFuture<Void> findLoss() {
-        return folder.readAny(Stream.ofNullable(latest).toList(), _ -> true)
-                .thenAcceptAsync(found -> savedVersion = found.isPresent() ? savedVersion : -1, node.engine());
+    /** Gives whether the bucket has lost the latest backup, which is then made again. */
+    CompletableFuture<Boolean> findLoss() {
+        BackupName name = latest;
+        return folder.readAny(Stream.ofNullable(name).toList(), _ -> true)
+                .thenApplyAsync(
+                        found -> {
+                            savedVersion = found.isPresent() ? savedVersion : -1;
+                            return name != null && found.isEmpty();
+                        },
+                        node.engine());
     }
 
     private CompletableFuture<Void> whenCurrent(Supplier<CompletableFuture<Void>> step) {

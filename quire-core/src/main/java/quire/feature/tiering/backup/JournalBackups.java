@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -201,25 +202,37 @@ final class JournalBackups {
                                 node.engine()));
     }
 
-    /** Has the backup made again if the bucket has lost its manifest or any of its copies. */
-    CompletableFuture<Void> findLosses() {
-        List<BackupName> own = Stream.ofNullable(latest).toList();
-        return folder.readAny(own, _ -> true)
-                .thenComposeAsync(
+    /** Of this leader's backups. */
+    @Nullable
+    BackupName latest() {
+        return latest;
+    }
+
+    /** Empty if the bucket has lost it, and another backup is then made at once. */
+    CompletableFuture<Optional<Manifest>> readOrSaveAgain(@Nullable BackupName name) {
+        return folder.readAny(Stream.ofNullable(name).toList(), Manifest::read)
+                .thenApplyAsync(
                         found -> {
                             if (found.isEmpty()) {
                                 rhythm.hurry();
                             }
-                            return findLostCopies();
+                            return found.map(BackupFolder.Found::contents);
                         },
                         node.engine());
+    }
+
+    /** Has the backup made again if the bucket has lost its manifest or any of its copies. */
+    private CompletableFuture<Void> findLosses() {
+        return readOrSaveAgain(latest).thenComposeAsync(_ -> findLostCopies(), node.engine());
     }
 
     private CompletableFuture<Void> findLostCopies() {
         Set<ObjectName> unseen = previous.namesInUse();
         return unseen.isEmpty()
                 ? completedFuture(null)
-                : SavedObjects.removePresent(unseen, _ -> bucket.bucket(), bucket.worker())
+                : SavedObjects.of(node)
+                        .sizesOf(unseen)
+                        .thenAccept(present -> unseen.removeAll(present.keySet()))
                         .thenRunAsync(() -> copyAgain(unseen), node.engine());
     }
 
@@ -331,10 +344,7 @@ final class JournalBackups {
                                 sequence.get(),
                                 copier.late(),
                                 () -> folder.read(nameBefore, Manifest::read),
-                                new SavedObjects(
-                                        bucket,
-                                        bucket.bucket(),
-                                        node.cluster().restoration().sources())),
+                                SavedObjects.of(node)),
                         bucket.worker())
                 .thenCompose(manifest -> proven.thenComposeAsync(
                                 _ -> node.cluster().versions().allows(3)

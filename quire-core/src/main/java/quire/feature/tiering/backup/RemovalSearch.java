@@ -2,24 +2,20 @@ package quire.feature.tiering.backup;
 
 import static quire.model.WatchedFuture.completedFuture;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.backup.BackupFolder.Found;
+import quire.feature.tiering.backup.RestoredPartitions.Latest;
 import quire.feature.tiering.backup.SavedTopics.Kept;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.object.Span;
-import quire.model.Piece;
 import quire.model.PieceIds;
 import quire.model.entry.SavedPiece;
 import quire.model.entry.SealedPiece;
@@ -29,16 +25,16 @@ import quire.model.metadata.Topic;
  * Finds the topics that may have lost messages between the time that a restore states and its backups, which are all later. What the
  * topics' settings of that time let expire, or be cleaned, doesn't count.
  *
- * <p>It is first given each manifest that would be restored, from which it learns where each partition would start. It then compares
- * that with the manifests from the stated time on. Once all have been added, any thread may compare.
+ * <p>It is first given each manifest that would be restored. It then compares where each partition would start with the manifests from
+ * the stated time on. The last from before that time is its journal's <i>baseline</i>. Once all have been added, any thread may compare.
  */
 final class RemovalSearch {
     enum Cause {
         TOPIC_DELETED("the topic was deleted"),
         RECORDS_DELETED("messages that hadn't expired were removed"),
         KEEPS_LESS("its settings were changed to keep less"),
-        COPY_MISSED("a partition was cleaned and moved"),
-        SIZE_UNKNOWN("the backups don't show whether its size limit or a deletion removed messages");
+        SIZE_UNKNOWN("the backups don't show whether its size limit or a deletion removed messages"),
+        UNEXPLAINED("no backup that is left shows what the topic held, and messages may have been removed");
 
         final String text;
 
@@ -48,20 +44,18 @@ final class RemovalSearch {
     }
 
     /**
-     * A partition's latest piece, by which a restore goes.
+     * The manifests of one journal that are compared.
      *
-     * @param leastBytes that the partition held, with what wasn't saved
-     * @param mostBytes {@code Long.MAX_VALUE} if the backup doesn't tell
+     * @param first the baseline, or else the earliest
+     * @param restored the latest
      */
-    private record Latest(Piece piece, long startOffset, long leastBytes, long mostBytes) {}
+    record Series(int journal, BackupName first, BackupName restored) {}
 
     private final SavedTopics topics;
     private final SavedObjects objects;
-    private final Long2ObjectOpenHashMap<Latest> partitions = new Long2ObjectOpenHashMap<>();
-    private final Map<PieceKey, Long> heldStarts = new HashMap<>();
-
-    /** The numbers of the cleaned copies that would be restored, by id. */
-    private final Map<Long, Set<Integer>> heldCopies = new HashMap<>();
+    private final RestoredPartitions partitions;
+    private final UnexplainedStarts unexplained;
+    private final LongAccumulator firstBackupMillis = new LongAccumulator(Math::min, Long.MAX_VALUE);
 
     /** By topic number, the wall time of the latest removal that a manifest lists. */
     private final Map<Long, Long> removedMillis = new HashMap<>();
@@ -74,9 +68,11 @@ final class RemovalSearch {
 
     private long lastBackupMillis;
 
-    RemovalSearch(SavedTopics topics, SavedObjects objects) {
+    RemovalSearch(SavedTopics topics, SavedObjects objects, RestoredPartitions partitions) {
         this.topics = topics;
         this.objects = objects;
+        this.partitions = partitions;
+        this.unexplained = new UnexplainedStarts(partitions);
     }
 
     void add(Found<Manifest> restored) {
@@ -84,45 +80,20 @@ final class RemovalSearch {
         Removals removals = restored.contents().removals();
         long originMillis = name.wallMillis() - name.steadyMillis();
         lastBackupMillis = Math.max(lastBackupMillis, name.wallMillis());
-        unlistedMillis = Math.max(
-                unlistedMillis,
-                restored.contents().isOfFirstVersion() ? name.wallMillis() : originMillis + removals.knownFromMillis());
-        Map<Long, Long> unsavedOfPieces = new HashMap<>();
-        removals.unsaved().forEach(unsaved -> unsavedOfPieces.put(unsaved.pieceId(), unsaved.bytes()));
-        Map<Long, Long> unsavedOfTopics = new HashMap<>();
+        if (restored.contents().isOfFirstVersion()) {
+            unlistedMillis = Math.max(unlistedMillis, name.wallMillis());
+        } else if (!removals.areKnownFromTheStart()) {
+            unlistedMillis = Math.max(unlistedMillis, originMillis + removals.knownFromMillis());
+        }
         for (Removals.Removal removal : removals.latest()) {
-            unsavedOfTopics.put(removal.topicNumber(), removal.unsavedBytes());
             (removal.isTopicDeleted() ? deletedMillis : removedMillis)
                     .merge(removal.topicNumber(), originMillis + removal.timeMillis(), Math::max);
         }
-        restored.contents()
-                .pieces()
-                .forEach(saved -> add(
-                        saved,
-                        unsavedOfPieces.getOrDefault(saved.id(), 0L),
-                        unsavedOfTopics.get(Topic.numberOf(saved.id()))));
-    }
-
-    private void add(SavedPiece saved, long leastUnsavedBytes, @Nullable Long mostUnsavedBytes) {
-        Piece piece = saved.piece();
-        SealedPiece own = saved.extent();
-        if (topics.atLast(Topic.numberOf(saved.id())) == null) {
-            // It was deleted between this backup and the catalog's.
-            deletedMillis.put(Topic.numberOf(saved.id()), Long.MAX_VALUE);
-        }
-        heldStarts.put(keyOf(saved), own.startOffset());
-        if (PieceIds.isCopy(saved.id())) {
-            heldCopies.computeIfAbsent(saved.id(), _ -> new HashSet<>()).add(piece.number());
-        } else {
-            long start = piece.gaps()
-                    .skipBack(Objects.requireNonNullElse(piece.oldestRetained(), own)
-                            .startOffset());
-            long bytes = own.retainedBytes() + piece.bytesInHistory();
-            long mostBytes = mostUnsavedBytes == null || piece.sealed() ? Long.MAX_VALUE : bytes + mostUnsavedBytes;
-            partitions.merge(
-                    PieceIds.partitionOf(saved.id()),
-                    new Latest(piece, start, bytes + leastUnsavedBytes, mostBytes),
-                    (one, other) -> one.piece.number() > other.piece.number() ? one : other);
+        for (SavedPiece saved : restored.contents().pieces()) {
+            if (topics.atLast(Topic.numberOf(saved.id())) == null) {
+                // It was deleted between this backup and the catalog's.
+                deletedMillis.put(Topic.numberOf(saved.id()), Long.MAX_VALUE);
+            }
         }
     }
 
@@ -130,11 +101,21 @@ final class RemovalSearch {
         return new PieceKey(saved.id(), saved.bornMillis());
     }
 
-    /**
-     * @param restored names the backup of the same journal that would be restored, which may be this one
-     * @param first names the earliest that is compared
-     */
-    CompletableFuture<Void> compare(Found<Manifest> earlier, BackupName first, BackupName restored, long statedMillis) {
+    /** A journal has no baseline, or lacks so many manifests after it that its removals aren't all listed. */
+    void onManifestsMissing() {
+        unexplained.onManifestsMissing();
+    }
+
+    private boolean mayHaveRemovals(long topicNumber, long statedMillis) {
+        return Math.max(unlistedMillis, removedMillis.getOrDefault(topicNumber, 0L)) > statedMillis;
+    }
+
+    CompletableFuture<Void> compare(Found<Manifest> earlier, Series series, long statedMillis) {
+        BackupName first = series.first;
+        BackupName restored = series.restored;
+        boolean isBaseline = earlier.name().equals(first) && first.wallMillis() <= statedMillis;
+        firstBackupMillis.accumulate(first.wallMillis());
+        unexplained.onCompared(series.journal, earlier, statedMillis);
         // Another journal may have decided a trim, as late as its own backup.
         long nowMillis = restored.steadyMillis() + lastBackupMillis - restored.wallMillis();
         long firstCompleteMillis = first.steadyMillis()
@@ -142,6 +123,13 @@ final class RemovalSearch {
         Map<PieceKey, Consumer<Span>> doubts = new HashMap<>();
         for (SavedPiece saved : earlier.contents().pieces()) {
             long number = Topic.numberOf(saved.id());
+            if (isBaseline
+                    && topics.atFirst(number) == null
+                    && topics.hasExisted(number)
+                    && !deletedMillis.containsKey(number)
+                    && !listsAllSince(statedMillis)) {
+                note(number, Cause.TOPIC_DELETED);
+            }
             if (!(topics.atFirst(number) instanceof Kept kept)
                     || kept.topic().name().equals(Topic.GROUPS)) {
                 continue;
@@ -149,10 +137,10 @@ final class RemovalSearch {
             if (topics.atLast(number) instanceof Kept later && wouldDropMore(saved, kept, later, nowMillis)) {
                 note(number, Cause.KEEPS_LESS);
             }
-            if (Math.max(unlistedMillis, removedMillis.getOrDefault(number, 0L)) <= statedMillis) {
+            if (!mayHaveRemovals(number, statedMillis)) {
                 continue;
             }
-            if (!(partitions.get(PieceIds.partitionOf(saved.id())) instanceof Latest latest)) {
+            if (!(partitions.latestOf(PieceIds.partitionOf(saved.id())) instanceof Latest latest)) {
                 // An empty piece goes as soon as it has a successor, whose journal's backup may be older. A table is
                 // left out until its first copy is whole.
                 if (!saved.extent().isEmpty() || (!saved.piece().sealed() && !kept.compacts())) {
@@ -162,14 +150,15 @@ final class RemovalSearch {
             }
             boolean isNew =
                     saved.bornMillis() > first.steadyMillis() && saved.piece().number() == 0;
+            unexplained.onCompared(saved, latest, isBaseline, isNew);
             if (!kept.compacts()
                     && !saved.piece().sealed()
-                    && latest.piece.cleanedEnd() > (isNew ? 0 : saved.piece().cleanedEnd())) {
+                    && latest.piece().cleanedEnd() > (isNew ? 0 : saved.piece().cleanedEnd())) {
                 note(number, Cause.KEEPS_LESS);
             }
             long from = isNew ? 0 : saved.extent().startOffset();
-            long to = restoredStart(saved, latest);
-            if (from < to && latest.leastBytes < kept.bytes()) {
+            long to = partitions.takeStartOf(saved, latest);
+            if (from < to && latest.leastBytes() < kept.bytes()) {
                 Cause cause = mayBeAtSizeLimit(latest, kept) ? Cause.SIZE_UNKNOWN : Cause.RECORDS_DELETED;
                 long expiredMillis = nowMillis - kept.millis();
                 boolean wereUnsaved =
@@ -193,13 +182,20 @@ final class RemovalSearch {
         return doubts.isEmpty()
                 ? completedFuture(null)
                 : objects.forEachExtent(
-                        earlier.contents(),
-                        extent -> doubts.getOrDefault(extent.piece(), _ -> {}).accept(extent.span()));
+                                earlier.contents(),
+                                extent -> doubts.getOrDefault(extent.piece(), _ -> {})
+                                        .accept(extent.span()))
+                        .thenAccept(isMapWhole -> {
+                            if (!isMapWhole) {
+                                doubts.keySet()
+                                        .forEach(piece -> note(Topic.numberOf(piece.pieceId()), Cause.UNEXPLAINED));
+                            }
+                        });
     }
 
     /** A compacted piece is saved whole. */
     private static boolean mayBeAtSizeLimit(Latest latest, Kept kept) {
-        return kept.bytes() < Long.MAX_VALUE && !kept.compacts() && latest.mostBytes >= kept.bytes();
+        return kept.bytes() < Long.MAX_VALUE && !kept.compacts() && latest.mostBytes() >= kept.bytes();
     }
 
     /** Whether the restored cluster would itself remove some of the piece, which the earlier settings kept. */
@@ -210,33 +206,6 @@ final class RemovalSearch {
                         || (after.millis() < before.millis() && nowMillis - own.oldestMillis() > after.millis())
                         || (after.bytes() < before.bytes()
                                 && own.retainedBytes() + saved.piece().bytesInHistory() > after.bytes()));
-    }
-
-    /** A piece that the partition still lists may have been freed by the time of its own journal's backup. */
-    private long restoredStart(SavedPiece saved, Latest latest) {
-        long start = latest.startOffset;
-        for (SealedPiece row : latest.piece.history()) {
-            if (row.number() == saved.piece().number()) {
-                long held = Math.min(row.endOffset(), heldStarts.getOrDefault(keyOf(saved), Long.MAX_VALUE));
-                start = held > row.startOffset() ? Math.max(start, held) : start;
-            }
-        }
-        return saved.piece().sealed() ? Math.min(start, saved.extent().endOffset()) : start;
-    }
-
-    /** A piece is saved only after the copies that it lists, but backups that are chosen by wrong clocks can have it without them. */
-    void findMissedCopies() {
-        partitions.forEach((id, latest) -> {
-            if (topics.atLast(Topic.numberOf(id)) != null
-                    && latest.piece.history().stream()
-                            .anyMatch(row -> row.isCopy()
-                                    && !row.isEmpty()
-                                    && !heldCopies
-                                            .getOrDefault(PieceIds.of(id, row.number()), Set.of())
-                                            .contains(row.number()))) {
-                note(Topic.numberOf(id), Cause.COPY_MISSED);
-            }
-        });
     }
 
     private void note(long topicNumber, Cause cause) {
@@ -260,6 +229,13 @@ final class RemovalSearch {
                 note(number, Cause.TOPIC_DELETED);
             }
         });
+        long spanMillis = lastBackupMillis - firstBackupMillis.get();
+        topics.all()
+                .filter(topic -> !topic.name().equals(Topic.GROUPS)
+                        && topic.numbers().anyMatch(number -> mayHaveRemovals(number, statedMillis))
+                        && topics.atFirst(topic.number()) instanceof Kept kept
+                        && unexplained.areIn(kept, spanMillis))
+                .forEach(topic -> note(topic.number(), Cause.UNEXPLAINED));
         return found;
     }
 }

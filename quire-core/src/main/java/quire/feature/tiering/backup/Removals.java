@@ -34,6 +34,11 @@ record Removals(long knownFromMillis, List<Removal> latest, List<Unsaved> unsave
         }
     }
 
+    /** Whether the leader has followed the journal since it was empty. */
+    boolean areKnownFromTheStart() {
+        return knownFromMillis == 1;
+    }
+
     void write(ByteWriter out) {
         out.int64(knownFromMillis).structs(latest, Removal::write).structs(unsaved, Unsaved::write);
     }

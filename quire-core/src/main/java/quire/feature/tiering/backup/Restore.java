@@ -166,9 +166,7 @@ public final class Restore {
     }
 
     private CompletableFuture<Optional<BackupLoaded>> load(int journal, BackupName manifest, RestorePlan checked) {
-        List<RestoreMessage.LostSpan> lost = checked.lostExtents().getOrDefault(journal, List.of()).stream()
-                .map(RestoreMessage.LostSpan::of)
-                .toList();
+        List<RestoreMessage.LostSpan> lost = checked.leftOut().getOrDefault(journal, List.of());
         return completedFuture(journal)
                 .thenComposeAsync(
                         _ -> node.calls()

@@ -1,8 +1,6 @@
 package quire.feature.tiering.backup;
 
 import java.util.List;
-import quire.feature.tiering.object.Extent;
-import quire.feature.tiering.object.Span;
 import quire.model.JournalMessage;
 import quire.model.Message;
 import quire.model.PeerReply;
@@ -30,17 +28,6 @@ public sealed interface RestoreMessage extends Message {
             @Since(2) List<LostSpan> lost) implements RestoreMessage, JournalMessage {}
 
     record LostSpan(long pieceId, long from, long bytesBefore, long to, long bytesAfter, int lastEpoch) {
-        static LostSpan of(Extent extent) {
-            Span span = extent.span();
-            return new LostSpan(
-                    extent.piece().pieceId(),
-                    span.baseOffset(),
-                    span.bytesBefore(),
-                    span.endOffset(),
-                    span.bytesAfter(),
-                    span.lastEpoch());
-        }
-
         void write(ByteWriter out) {
             out.int64(pieceId)
                     .int64(from)

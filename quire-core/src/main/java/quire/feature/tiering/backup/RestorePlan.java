@@ -7,25 +7,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Stream;
-import quire.feature.tiering.object.Extent;
 import quire.model.metadata.JournalKind;
 
 /**
  * What a restore from one cluster's backups would give. {@link RestorePlanner} makes it.
  *
  * @param manifests by journal. One without a backup has none.
- * @param lostExtents by journal, what its tables and groups' shards must do without, and what has expired since
+ * @param leftOut by journal, what its tables and groups' shards must do without, and what has expired since
  * @param asOfMillis no backup in it has a later wall time
  * @param completeMillis every message that was acknowledged before this wall time would be there, but for what is {@link #missing}
  * @param isTimeInDoubt whether that time rests on clocks that nothing has checked, so that it may not be stated
- * @param unsaved a line for the operator about each journal without a backup, and each topic whose objects are lost
+ * @param unsaved a line for the operator about each journal without a backup, and each topic with offsets that no object is shown to have
  * @param removed the same about each topic that may have had such messages removed since
  */
 public record RestorePlan(
         SavedCatalog catalog,
         List<JournalKind> journals,
         SortedMap<Integer, BackupName> manifests,
-        Map<Integer, List<Extent>> lostExtents,
+        Map<Integer, List<RestoreMessage.LostSpan>> leftOut,
         long asOfMillis,
         long completeMillis,
         boolean isTimeInDoubt,

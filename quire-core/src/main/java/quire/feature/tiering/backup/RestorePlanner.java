@@ -15,10 +15,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import quire.feature.tiering.backup.BackupFolder.Found;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.PrefixOwner;
 import quire.feature.tiering.object.Extent;
+import quire.feature.tiering.read.TierVerifier.Fault;
 import quire.model.StepFailedException;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
@@ -26,7 +28,11 @@ import quire.model.metadata.Restoration;
 import quire.model.metadata.Topic;
 import quire.spi.Bucket;
 
-/** Chooses one cluster's backups for a restore, and checks them against each other and the objects that they name. It only reads. */
+/**
+ * Chooses one cluster's backups for a restore, and proves what they hold. It only reads. Objects must cover each piece ({@link
+ * ManifestProof}), pieces must cover each partition ({@link RestoredPartitions}), and a partition may start no later than it did at the
+ * stated time, but for what has expired ({@link RemovalSearch}). Whatever can't be shown is named.
+ */
 final class RestorePlanner {
     private static final int JOURNALS_PER_SEARCH = 32;
     private static final int TOPICS_PER_LINE = 20;
@@ -34,7 +40,7 @@ final class RestorePlanner {
     /** A journal that is in so many of the catalog's backups has had time for one of its own. */
     private static final int BACKUPS_OF_A_YOUNG_JOURNAL = 2;
 
-    private record Checked(List<BackupName> listed, Optional<Found<Manifest>> chosen, SavedObjects.Losses lost) {}
+    private record Checked(List<BackupName> listed, Optional<Found<Manifest>> chosen, ManifestProof.Result proof) {}
 
     private final BucketService bucket;
     private final OperatorErrand errand;
@@ -57,9 +63,11 @@ final class RestorePlanner {
 
     private final SavedTopics topics;
     private final SavedObjects objects;
+    private final RestoredPartitions partitions;
     private final RemovalSearch removals;
+    private final List<Fault> gaps = new ArrayList<>();
     private final List<String> unsaved = new ArrayList<>();
-    private final Map<Integer, List<Extent>> lostExtents = new TreeMap<>();
+    private final Map<Integer, List<RestoreMessage.LostSpan>> leftOut = new TreeMap<>();
     private long completeMillis;
     private boolean isTimeInDoubt;
 
@@ -86,8 +94,10 @@ final class RestorePlanner {
         this.olderJournals = countOlderJournals();
         this.completeMillis = completeMillisOf(chosen);
         this.topics = new SavedTopics(catalog);
-        this.objects = new SavedObjects(bucket, place, catalog.restoration().sources());
-        this.removals = new RemovalSearch(topics, objects);
+        this.objects =
+                new SavedObjects(bucket, place, clusterId, catalog.restoration().sources());
+        this.partitions = new RestoredPartitions(topics);
+        this.removals = new RemovalSearch(topics, objects, partitions);
     }
 
     private RestorePlan plan() {
@@ -103,13 +113,10 @@ final class RestorePlanner {
                     .ifPresent(before -> removed.add("a topic may have been made and deleted just after "
                             + Instant.ofEpochMilli(before.name().wallMillis())));
         }
-        for (BackupName name : sinceStatedTime(catalogs).stream().skip(1).toList()) {
-            readCatalog(name).ifPresent(earlier -> topics.addEarlier(earlier.contents()));
-        }
-        errand.forEachJournal(journals.size(), this::compare, (_, _) -> {});
-        if (asOfMillis.isPresent()) {
-            removals.findMissedCopies();
-        }
+        int journalsAtFirst = addEarlierCatalogs();
+        errand.forEachJournal(journals.size(), journal -> compare(journal, journal >= journalsAtFirst), (_, _) -> {});
+        gaps.addAll(partitions.gaps(statedMillis()));
+        unsaved.addAll(GapLines.of(gaps, topics));
         String when = isTimeInDoubt ? "around the time of the backups" : "after that time, or just before it";
         removals.result(statedMillis())
                 .forEach(
@@ -123,7 +130,7 @@ final class RestorePlanner {
                 catalog,
                 journals,
                 chosen,
-                lostExtents,
+                leftOut,
                 asOfMillis.orElse(latestMillis),
                 completeMillis,
                 isTimeInDoubt,
@@ -131,18 +138,37 @@ final class RestorePlanner {
                 removed);
     }
 
+    /** Returns how many journals the earliest has. */
+    private int addEarlierCatalogs() {
+        Found<SavedCatalog> earliest = new Found<>(catalogs.getFirst(), catalog);
+        for (Found<SavedCatalog> earlier : earlierCatalogs()) {
+            topics.addEarlier(earlier.contents());
+            earliest = earlier;
+        }
+        if (completeMillisOf(earliest) > completeMillis) {
+            topics.assumeTheWorst();
+        }
+        return earliest.contents().journals().size();
+    }
+
+    /** Those before the chosen one that can be read, back to the last from before the stated time. Each is read as it is reached. */
+    private Iterable<Found<SavedCatalog>> earlierCatalogs() {
+        int later = countAfterStatedTime(catalogs);
+        Stream<List<BackupName>> tries = Stream.concat(
+                catalogs.subList(0, later).stream().map(List::of), Stream.of(catalogs.subList(later, catalogs.size())));
+        return tries.skip(1).flatMap(names -> errand.await(catalogFolder.readAny(names, SavedCatalog::read)).stream())
+                ::iterator;
+    }
+
     /** The earliest of the catalog's backups after which a topic may have been made, by the stated time, that the next has no trace of. */
     private Optional<Found<SavedCatalog>> lastBeforeAnUnknownTopic() {
         Optional<Found<SavedCatalog>> found = Optional.empty();
         SavedCatalog later = catalog;
-        for (BackupName name : sinceStatedTime(catalogs).stream().skip(1).toList()) {
-            if (readCatalog(name).orElse(null) instanceof Found<SavedCatalog> earlier) {
-                if (completeMillisOf(earlier) < completeMillis
-                        && SavedTopics.mayMissATopic(earlier.contents(), later)) {
-                    found = Optional.of(earlier);
-                }
-                later = earlier.contents();
+        for (Found<SavedCatalog> earlier : earlierCatalogs()) {
+            if (completeMillisOf(earlier) < completeMillis && SavedTopics.mayMissATopic(earlier.contents(), later)) {
+                found = Optional.of(earlier);
             }
+            later = earlier.contents();
         }
         return found;
     }
@@ -197,12 +223,10 @@ final class RestorePlanner {
         return names.subList(names.indexOf(first), names.size());
     }
 
-    /** Up to the one that was the newest at that time. */
-    private List<BackupName> sinceStatedTime(List<BackupName> names) {
-        long later = names.stream()
+    private int countAfterStatedTime(List<BackupName> names) {
+        return (int) names.stream()
                 .takeWhile(name -> name.wallMillis() > statedMillis())
                 .count();
-        return names.stream().limit(later + 1).toList();
     }
 
     private String lackOf(List<BackupName> listed) {
@@ -247,12 +271,14 @@ final class RestorePlanner {
         BackupFolder folder = folderOf(journal);
         return backupsOf(journal)
                 .thenCompose(listed -> folder.readAny(eligible(listed), Manifest::read)
-                        .thenCompose(chosen -> chosen.map(found -> objects.lossesOf(
+                        .thenCompose(chosen -> chosen.map(found -> ManifestProof.of(
                                         found.contents(),
+                                        journal,
+                                        objects,
                                         topics::holdsState,
                                         hasExpiredSince(found.name(), listed.getFirst())))
-                                .orElse(completedFuture(SavedObjects.Losses.none()))
-                                .thenApply(lost -> new Checked(listed, chosen, lost))));
+                                .orElse(completedFuture(ManifestProof.Result.NONE))
+                                .thenApply(proof -> new Checked(listed, chosen, proof))));
     }
 
     /** Only the latest backup holds objects whose messages have all expired. So they go only once there is one from after that. */
@@ -268,6 +294,7 @@ final class RestorePlanner {
         Found<Manifest> chosen = checked.chosen.get();
         Manifest manifest = chosen.contents();
         manifests.put(journal, from(chosen.name(), checked.listed));
+        partitions.add(journal, chosen);
         removals.add(chosen);
         isTimeInDoubt |= manifest.isOfFirstVersion() || (catalog.mayBeOfFirstVersion() && hasYoungerTopic(manifest));
         if (manifest.completeMillis() > 0) {
@@ -276,12 +303,8 @@ final class RestorePlanner {
         } else {
             addUnsaved(journal, "has no backup from after its first uploads");
         }
-        lostExtents.put(journal, checked.lost.leftOut());
-        checked.lost
-                .examples()
-                .forEach((number, object) ->
-                        unsaved.add("%s: the bucket has lost or damaged objects with its messages, such as %s"
-                                .formatted(topics.nameOf(number), object)));
+        leftOut.put(journal, checked.proof.leftOut());
+        gaps.addAll(checked.proof.gaps());
     }
 
     /** Only then does it matter when the catalog was saved. */
@@ -322,15 +345,41 @@ final class RestorePlanner {
                                                 ", ", ": ", born.size() > TOPICS_PER_LINE ? " and others" : ""))));
     }
 
-    private CompletableFuture<Void> compare(int journal) {
-        List<BackupName> names = sinceStatedTime(manifests.getOrDefault(journal, List.of()));
-        CompletableFuture<Void> done = completedFuture(null);
-        for (BackupName name : names) {
-            done = done.thenCompose(_ -> folderOf(journal).readAny(List.of(name), Manifest::read))
-                    .thenCompose(read -> read.map(earlier ->
-                                    removals.compare(earlier, names.getLast(), names.getFirst(), statedMillis()))
-                            .orElse(completedFuture(null)));
+    /** @param isYoung whether it was made after the stated time, and so needs no baseline */
+    private CompletableFuture<Void> compare(int journal, boolean isYoung) {
+        if (!(manifests.get(journal) instanceof List<BackupName> names)) {
+            return completedFuture(null);
         }
-        return done;
+        List<BackupName> later = names.subList(0, countAfterStatedTime(names));
+        BackupFolder folder = folderOf(journal);
+        return folder.readAny(names.subList(later.size(), names.size()), Manifest::read)
+                .thenCompose(baseline -> {
+                    if (baseline.isEmpty() && !isYoung) {
+                        removals.onManifestsMissing();
+                    }
+                    var series = new RemovalSearch.Series(
+                            journal, baseline.map(Found::name).orElseGet(later::getLast), names.getFirst());
+                    CompletableFuture<BackupName> compared = compare(baseline, series.first(), series);
+                    for (BackupName name : later.reversed()) {
+                        compared = compared.thenCompose(before -> folder.readAny(List.of(name), Manifest::read)
+                                .thenCompose(read -> compare(read, before, series)));
+                    }
+                    return compared.thenAccept(_ -> {});
+                });
+    }
+
+    /** Gives the latest that has been compared. */
+    private CompletableFuture<BackupName> compare(
+            Optional<Found<Manifest>> read, BackupName before, RemovalSearch.Series series) {
+        if (!(read.orElse(null) instanceof Found<Manifest> found)) {
+            return completedFuture(before);
+        }
+        if (found.contents().removals().knownFromMillis() > before.steadyMillis()
+                && before.wallMillis() <= statedMillis()
+                && found.name().steadyMillis() - before.steadyMillis()
+                        > BackupTimes.of(bucket.settings()).removalsKeptMillis()) {
+            removals.onManifestsMissing();
+        }
+        return removals.compare(found, series, statedMillis()).thenApply(_ -> found.name());
     }
 }

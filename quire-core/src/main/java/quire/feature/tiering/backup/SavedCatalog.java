@@ -51,13 +51,14 @@ public record SavedCatalog(
                 cluster.acceptedLosses().offsetFloor(),
                 cluster.restoration(),
                 rows,
-                doubtMillis,
+                // Never 0, which would pass for the first version.
+                Math.max(1, doubtMillis),
                 cluster.lineage().everSkipped().reversed().stream()
                         .limit(SKIPS_KEPT)
                         .toList());
     }
 
-    /** See {@link Manifest#isOfFirstVersion}. A later version may write just the same. */
+    /** See {@link Manifest#isOfFirstVersion}. Releases up to 0.4.0 may have written just the same. */
     boolean mayBeOfFirstVersion() {
         return doubtMillis == 0 && skips.isEmpty();
     }

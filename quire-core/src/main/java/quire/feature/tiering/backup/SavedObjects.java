@@ -6,18 +6,12 @@ import static quire.model.WatchedFuture.failedFuture;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import quire.feature.tiering.bucket.AtOnce;
@@ -25,44 +19,60 @@ import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
-import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.object.ReadBack;
 import quire.feature.tiering.state.Retirements;
 import quire.feature.tiering.state.Run;
-import quire.model.entry.SavedPiece;
 import quire.model.metadata.Restoration;
-import quire.model.metadata.Topic;
 import quire.spi.Bucket;
+import quire.spi.NodeContext;
 
 /**
  * Reads about the objects that manifests name, without a journal. Its futures complete on any thread.
  *
  * @param place the prefix of the cluster that wrote the manifests
+ * @param clusterId that cluster's
  * @param sources its predecessors
  */
-record SavedObjects(BucketService service, Bucket place, List<Restoration.Source> sources) {
+record SavedObjects(BucketService service, Bucket place, long clusterId, List<Restoration.Source> sources) {
     private static final int PAGE_ROWS = 4096;
     private static final int QUESTIONS_AT_ONCE = 8;
 
-    private Bucket holderOf(ObjectName object) {
+    /** Those of this node's own cluster. */
+    static SavedObjects of(NodeContext node) {
+        BucketService service = node.service(BucketService.class);
+        return new SavedObjects(
+                service,
+                service.bucket(),
+                node.cluster().clusterId(),
+                node.cluster().restoration().sources());
+    }
+
+    private Bucket holderOf(long writerId) {
         return sources.stream()
-                .filter(source -> source.clusterId() == object.clusterId())
+                .filter(source -> source.clusterId() == writerId)
                 .findFirst()
                 .map(source -> service.bucket().under(source.prefix()))
                 .orElse(place);
     }
 
-    /** One at a time. A run of the map that is lost is passed over, since a restored journal makes its map anew from the objects. */
-    CompletableFuture<Void> forEachExtent(Manifest manifest, Consumer<Extent> visitor) {
-        manifest.recent().forEach(directory -> directory.forEach(visitor));
-        manifest.copies().forEach(copy -> copy.extents().forEach(visitor));
-        CompletableFuture<Void> done = completedFuture(null);
+    private Bucket holderOf(ObjectName object) {
+        return holderOf(object.clusterId());
+    }
+
+    /** One at a time. Gives false if it had to pass over a run of the map that is lost or damaged. */
+    CompletableFuture<Boolean> forEachExtent(Manifest manifest, Consumer<Extent> visitor) {
+        CompletableFuture<Boolean> done = completedFuture(true);
         for (Run run : manifest.tiers().runs()) {
-            done = done.thenCompose(_ -> scan(run, Extent.before(Retirements.PIECE), visitor))
+            done = done.thenCompose(isWhole -> scan(run, Extent.before(Retirements.PIECE), visitor)
+                    .thenApply(_ -> isWhole)
                     .exceptionallyCompose(
-                            failure -> Failures.isLoss(failure) ? completedFuture(null) : failedFuture(failure));
+                            failure -> Failures.isLoss(failure) ? completedFuture(false) : failedFuture(failure)));
         }
-        return done;
+        return done.thenApply(isWhole -> {
+            manifest.recent().forEach(directory -> directory.forEach(visitor));
+            manifest.copies().forEach(copy -> copy.extents().forEach(visitor));
+            return isWhole;
+        });
     }
 
     private CompletableFuture<Void> scan(Run run, Extent last, Consumer<Extent> visitor) {
@@ -74,122 +84,60 @@ record SavedObjects(BucketService service, Bucket place, List<Restoration.Source
                 });
     }
 
-    /**
-     * What a manifest needs, and the bucket can't give.
-     *
-     * @param examples by topic number, an object that held some of its messages
-     * @param readBack all such extents of the pieces that were read back
-     * @param expired the last of each piece's extents that are gone since they have expired, which is no loss
-     */
-    record Losses(SortedMap<Long, ObjectName> examples, List<Extent> readBack, Map<PieceKey, Extent> expired) {
-        static Losses none() {
-            return new Losses(new TreeMap<>(), new ArrayList<>(), new TreeMap<>());
-        }
-
-        /** What the restored pieces must do without. All that lies before an expired extent goes with it. */
-        List<Extent> leftOut() {
-            return Stream.concat(readBack.stream(), expired.values().stream().map(Losses::fromTheBeginning))
-                    .toList();
-        }
-
-        private static Extent fromTheBeginning(Extent last) {
-            return new Extent(last.piece(), Extent.before(last.piece()).span().through(last.span()), last.place(), 0);
-        }
-
-        private void add(Extent extent, boolean isReadBack) {
-            examples.putIfAbsent(
-                    Topic.numberOf(extent.piece().pieceId()), extent.place().object());
-            if (isReadBack) {
-                readBack.add(extent);
-            }
-        }
-    }
-
-    /**
-     * @param isReadBack tells by its id whether every byte of a piece is checked. The others' objects need only exist.
-     * @param hasExpired tells the extents whose objects may rightly be gone
-     */
-    CompletableFuture<Losses> lossesOf(Manifest manifest, LongPredicate isReadBack, Predicate<Extent> hasExpired) {
-        Map<PieceKey, SavedPiece> pieces = Manifest.byKey(manifest.pieces());
-        Predicate<Extent> isNeeded = extent -> pieces.get(extent.piece()) instanceof SavedPiece piece
-                && extent.span().endOffset() > piece.extent().startOffset()
-                && extent.span().baseOffset() < piece.extent().endOffset();
-        Set<ObjectName> unseen = new LinkedHashSet<>();
-        Map<ObjectName, List<Extent>> unread = new LinkedHashMap<>();
-        Losses losses = Losses.none();
-        return forEachExtent(manifest, extent -> {
-                    if (isNeeded.test(extent)) {
-                        unseen.add(extent.place().object());
-                        if (isReadBack.test(extent.piece().pieceId())) {
-                            unread.computeIfAbsent(extent.place().object(), _ -> new ArrayList<>())
-                                    .add(extent);
-                        }
-                    }
-                })
-                .thenCompose(_ -> removePresent(unseen, this::holderOf, service.worker()))
-                .thenCompose(_ -> unseen.isEmpty()
-                        ? completedFuture(null)
-                        : forEachExtent(manifest, extent -> {
-                            if (!unseen.contains(extent.place().object()) || !isNeeded.test(extent)) {
-                                return;
-                            }
-                            if (hasExpired.test(extent)) {
-                                losses.expired.merge(extent.piece(), extent, BinaryOperator.maxBy(Extent.ORDER));
-                            } else {
-                                losses.add(
-                                        extent, isReadBack.test(extent.piece().pieceId()));
-                            }
-                        }))
-                .thenCompose(_ -> {
-                    unread.keySet().removeAll(unseen);
-                    CompletableFuture<Void> done = completedFuture(null);
-                    for (List<Extent> extents : unread.values()) {
-                        done = done.thenCompose(_ -> findDamage(extents, losses));
-                    }
-                    return done;
-                })
-                .thenApply(_ -> losses);
-    }
-
-    /** Among some extents of one object, which other partitions' may lie between. */
-    private CompletableFuture<Void> findDamage(List<Extent> extents, Losses losses) {
-        return new ReadBack(service, holderOf(extents.getFirst().place().object()))
-                .extents(extents)
-                .exceptionallyCompose(failure -> {
-                    if (!Failures.isLoss(failure)) {
-                        return failedFuture(failure);
-                    }
-                    if (extents.size() == 1) {
-                        losses.add(extents.getFirst(), true);
-                        return completedFuture(null);
-                    }
-                    int half = extents.size() / 2;
-                    return findDamage(extents.subList(0, half), losses)
-                            .thenCompose(_ -> findDamage(extents.subList(half, extents.size()), losses));
-                });
-    }
-
-    /** A listing may leave some out, so those are asked for by name. */
-    static CompletableFuture<Void> removePresent(
-            Set<ObjectName> objects, Function<ObjectName, Bucket> holders, Executor worker) {
+    /** From the directories of all the journal's objects and copies, in the order of their pieces and ends. */
+    CompletableFuture<List<Extent>> extentsInFolders(int journal, Predicate<Extent> isWanted) {
+        List<Extent> found = Collections.synchronizedList(new ArrayList<>());
         Map<String, Bucket> folders = new TreeMap<>();
-        objects.forEach(object -> folders.computeIfAbsent(
-                ObjectName.folder(object.clusterId(), object.journal()), _ -> holders.apply(object)));
+        Stream.concat(Stream.of(clusterId), sources.stream().map(Restoration.Source::clusterId))
+                .forEach(id -> ObjectName.folders(id, journal).forEach(folder -> folders.put(folder, holderOf(id))));
+        return list(folders, _ -> true)
+                .thenCompose(sizes -> AtOnce.forEach(
+                        List.copyOf(sizes.entrySet()),
+                        QUESTIONS_AT_ONCE,
+                        service.worker(),
+                        object -> new ReadBack(service, holderOf(object.getKey()))
+                                .directory(object.getKey(), object.getValue())
+                                .thenAccept(extents ->
+                                        extents.stream().filter(isWanted).forEach(found::add))))
+                .thenApply(_ -> found.stream().sorted(Extent.ORDER).toList());
+    }
+
+    private static CompletableFuture<Map<ObjectName, Long>> list(
+            Map<String, Bucket> folders, Predicate<ObjectName> isWanted) {
+        Map<ObjectName, Long> sizes = Collections.synchronizedMap(new LinkedHashMap<>());
         CompletableFuture<Void> listed = completedFuture(null);
         for (var folder : folders.entrySet()) {
             listed = listed.thenCompose(_ -> BackupFolder.listAll(folder.getValue(), folder.getKey()))
-                    .thenAccept(all ->
-                            all.forEach(each -> ObjectName.parse(each.key()).ifPresent(objects::remove)));
+                    .thenAccept(all -> all.forEach(each -> ObjectName.parse(each.key())
+                            .filter(isWanted)
+                            .ifPresent(name -> sizes.put(name, each.sizeBytes()))));
         }
-        Set<ObjectName> unlisted = Collections.synchronizedSet(objects);
-        return listed.thenCompose(_ -> AtOnce.forEach(
-                List.copyOf(objects),
-                QUESTIONS_AT_ONCE,
-                worker,
-                object -> holders.apply(object)
-                        .get(object.key(), 0, 1)
-                        .thenRun(() -> unlisted.remove(object))
-                        .exceptionallyCompose(failure ->
-                                Failures.confirmsAbsence(failure) ? completedFuture(null) : failedFuture(failure))));
+        return listed.thenApply(_ -> sizes);
+    }
+
+    /** Of those that exist. A listing may leave some out, so those are asked for by name, and their size is {@code Long.MAX_VALUE}. */
+    CompletableFuture<Map<ObjectName, Long>> sizesOf(Set<ObjectName> objects) {
+        Map<String, Bucket> folders = new TreeMap<>();
+        objects.forEach(object -> folders.computeIfAbsent(
+                ObjectName.folder(object.clusterId(), object.journal()), _ -> holderOf(object)));
+        return list(folders, objects::contains)
+                .thenCompose(sizes -> AtOnce.forEach(
+                                objects.stream()
+                                        .filter(object -> !sizes.containsKey(object))
+                                        .toList(),
+                                QUESTIONS_AT_ONCE,
+                                service.worker(),
+                                object -> holderOf(object)
+                                        .get(object.key(), 0, 1)
+                                        .thenRun(() -> sizes.put(object, Long.MAX_VALUE))
+                                        .exceptionallyCompose(failure -> Failures.confirmsAbsence(failure)
+                                                ? completedFuture(null)
+                                                : failedFuture(failure)))
+                        .thenApply(_ -> sizes));
+    }
+
+    /** Checks every byte of some extents of one object. */
+    CompletableFuture<Void> readBack(List<Extent> extents) {
+        return new ReadBack(service, holderOf(Extent.objectOf(extents))).extents(extents);
     }
 }

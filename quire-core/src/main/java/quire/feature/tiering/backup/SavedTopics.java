@@ -40,6 +40,17 @@ final class SavedTopics {
         }
     }
 
+    /** The backups don't go back far enough. So any topic may have existed before them, and may have been set to keep everything. */
+    void assumeTheWorst() {
+        earliestNextNumber = 0;
+        earliest.replaceAll((_, kept) -> new Kept(kept.topic, Long.MAX_VALUE, Long.MAX_VALUE));
+    }
+
+    /** Those of the newest backup. */
+    Stream<Topic> all() {
+        return latest.values().stream().map(Kept::topic).distinct();
+    }
+
     /** Whether a number was given out between two backups, of which the later doesn't say what became of it. */
     static boolean mayMissATopic(SavedCatalog earlier, SavedCatalog later) {
         long from = earlier.nextTopicNumber();

@@ -1,6 +1,7 @@
 package quire.feature.tiering.object;
 
 import static quire.model.WatchedFuture.completedFuture;
+import static quire.model.WatchedFuture.failedFuture;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import quire.feature.tiering.bucket.AtOnce;
 import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.bucket.Failures;
 import quire.spi.Bucket;
 
 /** Shows that the bucket gives back what was written. It downloads into pooled buffers, and keeps nothing. */
@@ -98,6 +100,13 @@ public record ReadBack(BucketService service, Bucket bucket) {
 
     private CompletableFuture<List<Extent>> blocksOf(Extent extent) {
         return service.checked(bucket, from -> new ObjectReader(from).blocks(extent));
+    }
+
+    /** Empty if the object is gone or damaged, or has no messages. */
+    public CompletableFuture<List<Extent>> directory(ObjectName object, long sizeBytes) {
+        return service.checked(() -> new ObjectReader(bucket).directory(object, sizeBytes))
+                .exceptionallyCompose(
+                        failure -> Failures.isLoss(failure) ? completedFuture(List.of()) : failedFuture(failure));
     }
 
     public CompletableFuture<Void> lastBlockOf(Extent extent) {

@@ -32,7 +32,16 @@ public final class TierVerifier {
     private static final int MAP_CACHE_BYTES = 4 << 20;
 
     /** These offsets can't be read. */
-    public record Fault(long pieceId, long from, long to, String why) {}
+    public record Fault(long pieceId, long from, long to, String why) {
+        /** A backup itself can't be read, which concerns no piece in particular. */
+        public static Fault ofBackup(String why) {
+            return new Fault(Cursor.BACKUPS.pieceId, 0, 0, why);
+        }
+
+        public boolean isOfBackup() {
+            return pieceId == Cursor.BACKUPS.pieceId;
+        }
+    }
 
     public record Cursor(long pieceId, long offset) {
         public static final Cursor START = new Cursor(Long.MIN_VALUE, 0);

@@ -1,7 +1,6 @@
 package quire.feature.tiering.write;
 
 import static quire.model.WatchedFuture.completedFuture;
-import static quire.model.WatchedFuture.failedFuture;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,10 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
-import quire.feature.tiering.object.ObjectReader;
+import quire.feature.tiering.object.ReadBack;
 
 /** Lists a journal's objects. The listing may leave some out, so nothing is taken for absent on its word. */
 final class FolderListing {
@@ -21,10 +19,7 @@ final class FolderListing {
         /** Empty if the object is gone or damaged, or has no messages. */
         CompletableFuture<List<Extent>> directory(LeaderTerm term) {
             term.requireLeading();
-            return term.bucket
-                    .checked(() -> new ObjectReader(term.bucket.bucket()).directory(name, sizeBytes))
-                    .exceptionallyCompose(
-                            failure -> Failures.isLoss(failure) ? completedFuture(List.of()) : failedFuture(failure));
+            return new ReadBack(term.bucket).directory(name, sizeBytes);
         }
     }
 
