@@ -62,7 +62,8 @@ public final class JournalLeader {
         Entry entry = new Entry(log.end(), inSync.row().epoch(), clock.nowMillis(), payload);
         log.append(entry);
         node.background().noteGrowth(Work.UPLOAD, payload.sizeBytes());
-        node.background().noteGrowth(Work.PROOF, payload.sizeBytes());
+        // Once after its upload, and once before its eviction.
+        node.background().noteGrowth(Work.PROOF, 2 * payload.sizeBytes());
         for (FollowerFeed feed : feeds.values()) {
             feed.onAppended(payload.sizeBytes());
         }

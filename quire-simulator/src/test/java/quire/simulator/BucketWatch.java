@@ -57,6 +57,10 @@ public final class BucketWatch {
     /** By key, what each held before. */
     private final Map<String, byte[]> spoiled = new HashMap<>();
 
+    /** Those with a bit that has flipped since their proofs. */
+    private final Set<ObjectName> decayed = new HashSet<>();
+
+    private final Map<Integer, Long> rebuildingUntil = new HashMap<>();
     private final Set<Integer> withSpoiledRun = new HashSet<>();
     private long readsExcusedUntil;
     private BiConsumer<SimulatedNode, Payload> listener = (_, _) -> {};
@@ -116,6 +120,28 @@ public final class BucketWatch {
             flipped[directory.getFirst().place().position() + 1] ^= 1;
             cluster.bucket().objects().put(key, flipped);
         }
+    }
+
+    /** The same once it has been read back. Returns false, and does nothing, while its journal may evict for a rebuild. */
+    boolean flipBitOfProven(ObjectName object) {
+        if (!(provenLater.get(object) instanceof List<Extent> directory)
+                || spoiled.containsKey(object.key())
+                || world.now() < rebuildingUntil.getOrDefault(object.journal(), 0L)) {
+            return false;
+        }
+        flipBitOf(directory);
+        decayed.add(object);
+        return true;
+    }
+
+    /** An eviction for a rebuild trusts the proofs, which the promises allow. So the bits that have flipped since those flip back. */
+    void onRebuilding(int journal) {
+        rebuildingUntil.put(journal, world.now() + 2 * World.SECOND);
+        decayed.stream()
+                .filter(object -> object.journal() == journal)
+                .forEach(object ->
+                        cluster.bucket().objects().computeIfPresent(object.key(), (key, _) -> spoiled.get(key)));
+        decayed.removeIf(object -> object.journal() == journal);
     }
 
     boolean hasSpoiledAny() {

@@ -42,6 +42,7 @@ final class TieringWorkload implements Workload {
     private final World world;
     private final RandomStream random;
     private final RandomStream losses;
+    private final RandomStream decay;
     private final double losing;
     private final long meanGap;
     private final List<SimulatedBucket.Fault> repertoire;
@@ -52,6 +53,7 @@ final class TieringWorkload implements Workload {
         this.cluster = cluster;
         this.world = cluster.world;
         this.random = world.stream("tiering");
+        this.decay = world.stream("decay");
         this.losses = world.stream("tiering's losses");
         this.losing = random.chance(0.3) ? random.between(10, 300) / 1000.0 : 0;
         this.meanGap = random.between(200 * World.MILLI, 4 * World.SECOND);
@@ -139,7 +141,14 @@ final class TieringWorkload implements Workload {
                     perhapsSpoil(Extent.objectOf(tiered.extents()), Situation.OBJECT_LOST_BEFORE_ITS_EVICTION);
                 }
             }
-            case TierEntry.Proven(var object) -> perhapsSpoil(object, Situation.OBJECT_LOST_AFTER_ITS_PROOF);
+            case TierEntry.Proven(var object) -> {
+                perhapsSpoil(object, Situation.OBJECT_LOST_AFTER_ITS_PROOF);
+                world.reachIf(
+                        isActive
+                                && decay.chance(losing)
+                                && cluster.bucketWatch().flipBitOfProven(object),
+                        Situation.OBJECT_DAMAGED_AFTER_ITS_PROOF);
+            }
             case TierEntry.MapChanged change -> {
                 world.reachIf(change.addedBytes() < 0, Situation.DEAD_BYTES_LEAVE_A_MAP);
                 change.addedRuns().forEach(added -> perhapsSpoil(added.object(), Situation.RUN_OF_A_MAP_LOST));

@@ -74,6 +74,19 @@ class EvictionTest extends TieringStory {
         assertThat(warnings()).isEmpty();
     }
 
+    @Test
+    void anObjectWithOneDamagedByteIsUploadedAgainBeforeItsEviction() {
+        List<String> texts = orders.fill(100);
+        awaitUploaded();
+        String damaged = objects().getFirst();
+        requireNonNull(bucket.objects().get(damaged))[200] ^= 1;
+
+        awaitEvicted();
+
+        assertThat(objects()).doesNotContain(damaged);
+        assertThat(orders.consumeAll()).isEqualTo(texts);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aGroupFindsWhereItsLastEpochEndedWithoutTheBucket(boolean wasItsLastMessageEvicted) {

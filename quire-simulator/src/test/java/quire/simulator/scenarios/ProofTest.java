@@ -78,15 +78,19 @@ class ProofTest extends TieringStory {
     }
 
     @Test
-    void theNextLeaderEvictsProvenObjectsWithoutReadingThemAgain() {
-        orders.fill(400);
-        awaitUploaded();
-        long evictable = state().localBytes();
-        long before = bucket.bytesAskedFor();
-        orders.replicas().forEach(SimulatedNode::restart);
-        cluster.healAndSettle();
-        awaitEvicted();
-        assertThat(bucket.bytesAskedFor() - before).isLessThan(evictable / 5);
+    void theNextLeaderEvictsProvenObjectsForARebuildWithoutReadingThemAgain() {
+        var story = new TieringStory(ofSeconds(600)) {};
+        story.orders.fill(400);
+        story.awaitUploaded();
+        long evictable = story.state().localBytes();
+        long before = story.bucket.bytesAskedFor();
+        story.orders.replicas().forEach(SimulatedNode::restart);
+        story.cluster.healAndSettle();
+        story.cluster.runFor(UPLOAD);
+        story.orders.followers().getFirst().wipeDisk();
+        story.cluster.healAndSettle();
+        story.awaitEvicted();
+        assertThat(story.bucket.bytesAskedFor() - before).isLessThan(evictable / 5);
     }
 
     @Test

@@ -23,13 +23,14 @@ import quire.feature.tiering.state.Proofs;
 import quire.feature.tiering.state.Run;
 import quire.feature.tiering.state.TierMap;
 import quire.model.WatchedFuture;
+import quire.model.budget.Work;
 import quire.spi.BucketException;
 import quire.spi.PieceView;
 
 /**
  * Finds the extents that are old enough to be evicted, and checks their objects. It goes through the map as a reader will, so nothing
- * is evicted that the bucket hasn't just shown the way to. A proven object takes one small GET, and an unproven one waits. One that
- * is older than the journal's mark is read whole.
+ * is evicted that the bucket hasn't just shown the way to. It reads them all back, and an unproven object waits. A rebuild can't wait
+ * for that, so there a proven object takes one small GET.
  */
 final class EvictionRound {
     private static final int MAX_EXTENTS = 32_768;
@@ -51,6 +52,7 @@ final class EvictionRound {
     private final Set<ObjectName> unproven;
     private final int lossEpoch;
     private final long upToMillis;
+    private final boolean isForRebuild;
     private final Set<Run> spentRuns;
 
     /** Without a gap from each piece's local start. */
@@ -69,7 +71,8 @@ final class EvictionRound {
     private long oldestLeftMillis = Long.MAX_VALUE;
 
     /** @param spentRuns are left out, and the round brings them up to date */
-    EvictionRound(LeaderTerm term, long upToMillis, Set<Run> spentRuns) {
+    EvictionRound(LeaderTerm term, long upToMillis, boolean isForRebuild, Set<Run> spentRuns) {
+        this.isForRebuild = isForRebuild;
         this.term = term;
         this.map = term.tiers().map();
         this.proofs = term.tiers().proofs();
@@ -96,7 +99,16 @@ final class EvictionRound {
                                 .toList(),
                         SMALL_GETS_AT_ONCE,
                         readBack::lastFrameOf))
-                .thenCompose(_ -> checkEach(List.copyOf(toReadWhole), WHOLE_READS_AT_ONCE, readBack::extents))
+                .thenCompose(_ -> checkEach(
+                        List.copyOf(toReadWhole),
+                        WHOLE_READS_AT_ONCE,
+                        extents -> term.inTurn(
+                                        Work.PROOF,
+                                        extents.stream()
+                                                .mapToLong(
+                                                        extent -> extent.place().length())
+                                                .sum())
+                                .thenCompose(_ -> readBack.extents(extents))))
                 .thenCompose(_ -> due.isEmpty() ? completedFuture(null) : term.bucket.confirmUsable());
     }
 
@@ -138,7 +150,7 @@ final class EvictionRound {
             return;
         }
         dueExtents++;
-        if (!dueByObject.containsKey(object) && !isProven(object)) {
+        if (!dueByObject.containsKey(object) && !(isForRebuild && isProven(object))) {
             toReadWhole.add(object);
         }
         due.computeIfAbsent(extent.piece(), _ -> new ArrayList<>()).add(extent);

@@ -146,7 +146,7 @@ final class Evictor {
 
     private CompletableFuture<Void> evict(long upToMillis) {
         oldestNewMillis = Long.MAX_VALUE;
-        var round = new EvictionRound(term, upToMillis, spentRuns);
+        var round = new EvictionRound(term, upToMillis, term.journal.nowMillis() < copyingUntilMillis, spentRuns);
         return round.run()
                 .thenComposeAsync(
                         _ -> {
