@@ -14,4 +14,4 @@ reading an hour's messages would take longer than copying them. One for a disk t
 `ProofTest.theNextLeaderEvictsProvenObjects…` now has a rebuild, with the same limit on the bytes read.
 
 **Cost.** Each byte is downloaded twice instead of once. By [the earlier measurement](../../decisions/the-buckets-last-costs.md) of a checked GET, that is 0.6 µs a KB on the leader, or about 3% of a node's CPU for each message. It wasn't measured again under the standard workload.
-The bill for 30 nodes gains at least $60 a month in GETs, since the read before an eviction takes one for each 8 MiB.
+The bill for 30 nodes gains about $60 a month in GETs, since the read before an eviction takes one for each 8 MiB.
