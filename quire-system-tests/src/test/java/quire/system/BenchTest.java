@@ -2,6 +2,7 @@ package quire.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -91,6 +92,24 @@ class BenchTest {
         assertThat(Objects.requireNonNull(report.sideLoads().get("idleGroups")).counts())
                 .hasEntrySatisfying("joins", joins -> assertThat(joins).isGreaterThanOrEqualTo(10))
                 .hasEntrySatisfying("polls", polls -> assertThat(polls).isPositive());
+    }
+
+    @Test
+    void eachShardHasGroupsOfItsOwn() throws Exception {
+        for (String shard : List.of("0/2", "1/2")) {
+            BenchReport report = run(
+                    () -> {},
+                    "--topic=sharded",
+                    "--shard=" + shard,
+                    "--groups=3",
+                    "--idle-groups=4",
+                    "--commit-interval=1s");
+            assertThat(report.clean()).as(report.summary()).isTrue();
+        }
+
+        assertThat(cluster.admin().listGroups().all().get())
+                .filteredOn(group -> group.groupId().contains(".sharded"))
+                .hasSize(2 * (3 + 4));
     }
 
     /** Runs a small workload, and {@code event} after its first second. */

@@ -70,11 +70,11 @@ final class GroupCommits extends SideLoad {
     }
 
     private Cluster.Topic topicOf(int group) {
-        return shared.layout.topic(group % shared.layout.tenants());
+        return shared.layout.topic(shared.groupNumber(group) % shared.layout.tenants());
     }
 
     private String idOf(int group) {
-        return topicOf(group).name() + "-group" + group;
+        return topicOf(group).name() + "-group" + shared.groupNumber(group);
     }
 
     @Override

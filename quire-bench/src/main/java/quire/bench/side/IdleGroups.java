@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
@@ -16,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 import quire.bench.wire.BrokerConnection;
 import quire.bench.wire.ClientIdentity;
 import quire.bench.wire.Cluster;
-import quire.bench.wire.Pause;
 import quire.bench.wire.RequestSender;
 
 /**
@@ -33,15 +34,20 @@ final class IdleGroups extends SideLoad {
     private final int groups;
     private final double classicShare;
     private final long commitNanos;
+    private final Map<String, Uuid> topicIds;
 
     IdleGroups(SideLoads shared, SideOptions options) {
         super(shared);
         groups = options.idleGroups;
         classicShare = options.idleClassicShare;
         commitNanos = options.commitInterval.toNanos();
-        shared.cluster.create(IntStream.range(0, Math.min(groups, shared.layout.tenants()))
+        List<Cluster.Topic> topics = IntStream.range(0, groups)
+                .map(number -> shared.groupNumber(number) % shared.layout.tenants())
+                .distinct()
                 .mapToObj(this::topicOf)
-                .toList());
+                .toList();
+        shared.cluster.create(topics);
+        topicIds = shared.cluster.idsOf(topics.stream().map(Cluster.Topic::name).toList());
         // This makes a new cluster create its offsets topic.
         shared.cluster.coordinatorOf(topicOf(0).name());
     }
@@ -75,21 +81,23 @@ final class IdleGroups extends SideLoad {
         private final List<EmptyPolls> polls = new ArrayList<>();
         private long lookUpAt;
 
-        IdleConsumer(int number) {
+        IdleConsumer(int inShard) {
+            int number = shared.groupNumber(inShard);
             int tenant = number % shared.layout.tenants();
             topic = topicOf(tenant).name();
             groupId = topic + "-group" + number;
-            isClassic = (int) ((number + 1) * classicShare) > (int) (number * classicShare);
+            isClassic = (int) ((inShard + 1) * classicShare) > (int) (inShard * classicShare);
             identity = shared.workload.credentials().of(List.of(shared.layout.tenantName(tenant)));
         }
 
         void run() {
             try (var sender = new RequestSender(loop, identity, shared.workload.requestTimeout)) {
-                MetadataResponseTopic described = startPolls();
+                var client = new GroupClient(IdleGroups.this, sender, ClientIdentity.namesOf(identity), groupId);
+                MetadataResponseTopic described = startPolls(client);
                 while (running()) {
-                    var member = new LoneMember(
-                            IdleGroups.this, sender, ClientIdentity.namesOf(identity), groupId, described, isClassic);
-                    boolean stayed = member.join() && stay(member);
+                    var member =
+                            new LoneMember(client, ClientIdentity.namesOf(identity), groupId, described, isClassic);
+                    boolean stayed = member.join() && stay(member, client);
                     member.leave();
                     if (!stayed) {
                         backOff();
@@ -101,7 +109,7 @@ final class IdleGroups extends SideLoad {
         }
 
         /** Until the trial ends. False if it must join again. */
-        private boolean stay(LoneMember member) {
+        private boolean stay(LoneMember member, GroupClient client) {
             count("joins", 1);
             long heartbeatAt = System.nanoTime() + member.heartbeatNanos();
             long commitAt = System.nanoTime() + commitNanos;
@@ -122,19 +130,15 @@ final class IdleGroups extends SideLoad {
                 }
                 if (System.nanoTime() - lookUpAt > 0 || polls.stream().anyMatch(EmptyPolls::hasFailed)) {
                     stopPolls();
-                    startPolls();
+                    startPolls(client);
                 }
             }
             awaitEnd();
             return true;
         }
 
-        private MetadataResponseTopic startPolls() {
-            MetadataResponseData metadata = lookUp();
-            while (!hasLeaders(metadata) && running()) {
-                Pause.until(System.nanoTime() + shared.workload.retryBackoff.toNanos());
-                metadata = lookUp();
-            }
+        private MetadataResponseTopic startPolls(GroupClient client) {
+            MetadataResponseData metadata = client.lookUp(topic, Objects.requireNonNull(topicIds.get(topic)));
             lookUpAt = System.nanoTime() + METADATA_MAX_AGE_NANOS;
             MetadataResponseTopic described = metadata.topics().iterator().next();
             Map<Integer, List<MetadataResponsePartition>> byLeader = new HashMap<>();
@@ -149,17 +153,7 @@ final class IdleGroups extends SideLoad {
                     leader.start(() -> connect(address));
                 }
             });
-            return described;
-        }
-
-        private MetadataResponseData lookUp() {
-            return shared.cluster.askApart(cluster -> cluster.metadata(List.of(topic)));
-        }
-
-        private static boolean hasLeaders(MetadataResponseData metadata) {
-            var partitions = metadata.topics().iterator().next().partitions();
-            return !partitions.isEmpty()
-                    && partitions.stream().allMatch(each -> metadata.brokers().find(each.leaderId()) != null);
+            return described.setName(topic);
         }
 
         private BrokerConnection connect(InetSocketAddress node) {

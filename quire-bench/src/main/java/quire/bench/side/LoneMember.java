@@ -1,8 +1,6 @@
 package quire.bench.side;
 
-import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -11,7 +9,6 @@ import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData.TopicPartitions;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -23,7 +20,6 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
-import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -38,9 +34,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.utils.Utils;
-import org.jspecify.annotations.Nullable;
 import quire.bench.wire.NameStyle;
-import quire.bench.wire.RequestSender;
 
 /** A group's only member, in either protocol, with the Java consumer's defaults. Each call is false if it was refused for good. */
 final class LoneMember {
@@ -49,27 +43,18 @@ final class LoneMember {
     private static final int CLASSIC_HEARTBEAT_MILLIS = 3_000;
     private static final String ASSIGNOR = "range";
 
-    private final SideLoad load;
-    private final RequestSender sender;
+    private final GroupClient client;
     private final NameStyle names;
     private final String groupId;
     private final MetadataResponseTopic topic;
     private final List<Integer> partitions;
     private final boolean isClassic;
-    private @Nullable InetSocketAddress coordinator;
     private String memberId;
     private int epoch;
     private int heartbeatMillis = CLASSIC_HEARTBEAT_MILLIS;
 
-    LoneMember(
-            SideLoad load,
-            RequestSender sender,
-            NameStyle names,
-            String groupId,
-            MetadataResponseTopic topic,
-            boolean isClassic) {
-        this.load = load;
-        this.sender = sender;
+    LoneMember(GroupClient client, NameStyle names, String groupId, MetadataResponseTopic topic, boolean isClassic) {
+        this.client = client;
         this.names = names;
         this.groupId = groupId;
         this.topic = topic;
@@ -85,14 +70,6 @@ final class LoneMember {
     }
 
     boolean join() {
-        if (!names.isKnown()) {
-            names.learn(
-                    topic.name(),
-                    call(
-                            NameStyle.questionAbout(topic.topicId()),
-                            MetadataResponseData::new,
-                            answer -> answer.topics().iterator().next().errorCode()));
-        }
         if (!isClassic) {
             return send(consumerHeartbeat()
                     .setRebalanceTimeoutMs(REBALANCE_MILLIS)
@@ -113,7 +90,7 @@ final class LoneMember {
         var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of(names.say(topic.name()))));
         request.protocols()
                 .add(new JoinGroupRequestProtocol().setName(ASSIGNOR).setMetadata(Utils.toArray(subscription)));
-        var joined = call(request, JoinGroupResponseData::new, JoinGroupResponseData::errorCode);
+        var joined = client.call(request, JoinGroupResponseData::new, JoinGroupResponseData::errorCode);
         memberId = joined.memberId();
         epoch = joined.generationId();
         return Errors.forCode(joined.errorCode());
@@ -154,8 +131,8 @@ final class LoneMember {
 
     /** It takes up any assignment at once, and says so. */
     private boolean send(ConsumerGroupHeartbeatRequestData request) {
-        var answer =
-                call(request, ConsumerGroupHeartbeatResponseData::new, ConsumerGroupHeartbeatResponseData::errorCode);
+        var answer = client.call(
+                request, ConsumerGroupHeartbeatResponseData::new, ConsumerGroupHeartbeatResponseData::errorCode);
         if (answer.errorCode() != Errors.NONE.code()) {
             return false;
         }
@@ -198,9 +175,9 @@ final class LoneMember {
             var request = new LeaveGroupRequestData()
                     .setGroupId(names.say(groupId))
                     .setMembers(List.of(new MemberIdentity().setMemberId(memberId)));
-            call(request, LeaveGroupResponseData::new, LeaveGroupResponseData::errorCode);
+            client.call(request, LeaveGroupResponseData::new, LeaveGroupResponseData::errorCode);
         } else {
-            call(
+            client.call(
                     consumerHeartbeat().setMemberEpoch(ConsumerGroupHeartbeatRequest.LEAVE_GROUP_MEMBER_EPOCH),
                     ConsumerGroupHeartbeatResponseData::new,
                     ConsumerGroupHeartbeatResponseData::errorCode);
@@ -208,24 +185,6 @@ final class LoneMember {
     }
 
     private <T extends ApiMessage> boolean succeeds(ApiMessage request, Supplier<T> empty, ToIntFunction<T> errorCode) {
-        return errorCode.applyAsInt(call(request, empty, errorCode)) == Errors.NONE.code();
-    }
-
-    /** It follows the group to a new coordinator, and stays a member. */
-    private <T extends ApiMessage> T call(ApiMessage request, Supplier<T> empty, ToIntFunction<T> errorCode) {
-        while (true) {
-            if (coordinator == null) {
-                coordinator = load.shared.cluster.askApart(cluster -> cluster.coordinatorOf(groupId));
-            }
-            Optional<T> answer = sender.call(coordinator, request, empty.get())
-                    .filter(given -> !(Errors.forCode((short) errorCode.applyAsInt(given))
-                                    .exception()
-                            instanceof RetriableException));
-            if (answer.isPresent()) {
-                return answer.get();
-            }
-            coordinator = null;
-            load.backOff();
-        }
+        return errorCode.applyAsInt(client.call(request, empty, errorCode)) == Errors.NONE.code();
     }
 }

@@ -11,11 +11,14 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import quire.bench.report.Latency;
 import quire.bench.report.SideResult;
+import quire.bench.wire.BenchException;
 import quire.bench.wire.Pause;
 
 /** Some virtual threads that work until the trial ends, and the record of what they did. */
 abstract class SideLoad {
     private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final class TrialOverException extends RuntimeException {}
 
     final SideLoads shared;
     private final List<Thread> threads = new ArrayList<>();
@@ -43,6 +46,8 @@ abstract class SideLoad {
         threads.add(Thread.startVirtualThread(() -> {
             try {
                 work.run();
+            } catch (TrialOverException _) {
+                count("unfinished", 1);
             } catch (RuntimeException cause) {
                 failure.compareAndSet(null, cause);
             }
@@ -76,6 +81,14 @@ abstract class SideLoad {
     final void backOff() {
         count("retries", 1);
         Pause.until(System.nanoTime() + shared.workload.retryBackoff.toNanos());
+    }
+
+    /** For an operation that proves nothing. If the trial is over, this ends its thread. */
+    final void backOffWhileRunning() {
+        if (!running()) {
+            throw new TrialOverException();
+        }
+        backOff();
     }
 
     /** An operation that was due at that time is done. */
@@ -128,8 +141,13 @@ abstract class SideLoad {
         }
     }
 
+    /** A thread that gave up is a violation, and must not cost the run its verdict on the messages. */
     final SideResult finish(Duration patience) {
-        join(patience);
+        try {
+            join(patience);
+        } catch (BenchException e) {
+            violation("gave up: " + e.getMessage());
+        }
         synchronized (this) {
             return new SideResult(Latency.of(waits), new TreeMap<>(counts), violations);
         }

@@ -72,6 +72,11 @@ public final class SideLoads implements AutoCloseable {
         return results;
     }
 
+    /** Among all shards' groups, the number of one of this shard's. */
+    int groupNumber(int inShard) {
+        return inShard * workload.shardCount() + workload.shardIndex();
+    }
+
     /** A client with connections of its own. */
     RequestSender newCaller() {
         return new RequestSender(network.nextLoop(), workload.credentials().shared(), workload.requestTimeout);

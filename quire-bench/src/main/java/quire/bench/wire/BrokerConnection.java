@@ -127,7 +127,7 @@ public final class BrokerConnection {
             } else if (identity == null) {
                 connect(broker);
             } else {
-                identity.turns().await(() -> connect(broker));
+                identity.turns().await(broker, () -> connect(broker));
             }
         });
     }

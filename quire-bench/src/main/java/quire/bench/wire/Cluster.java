@@ -3,6 +3,7 @@ package quire.bench.wire;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
@@ -45,13 +47,10 @@ public final class Cluster {
         this.patience = patience;
     }
 
-    /** A node answers a connection's questions one by one, so a crowd that shared one would time out on a slow network. */
-    public <T> T askApart(Function<Cluster, T> question) {
-        try (RequestSender own = sender.another()) {
-            var apart = new Cluster(own, addresses, patience);
-            apart.turn.set(turn.getAndIncrement());
-            return question.apply(apart);
-        }
+    /** Each in turn. */
+    public InetSocketAddress nextBroker() {
+        List<InetSocketAddress> known = addresses;
+        return known.get(Math.floorMod(turn.getAndIncrement(), known.size()));
     }
 
     /** Checks that the cluster speaks our versions, and returns its brokers by id. */
@@ -81,6 +80,20 @@ public final class Cluster {
                 patience,
                 broker -> sender.call(broker, request, new MetadataResponseData())
                         .filter(answer -> !answer.brokers().isEmpty()));
+    }
+
+    /** Waits until a broker knows them all. */
+    public Map<String, Uuid> idsOf(List<String> topics) {
+        Map<String, Uuid> ids = new HashMap<>();
+        retry(
+                        "look topics up",
+                        patience,
+                        broker -> sender.call(broker, metadataRequest(topics), new MetadataResponseData())
+                                .filter(answer -> answer.topics().stream()
+                                        .noneMatch(topic -> topic.topicId().equals(Uuid.ZERO_UUID))))
+                .topics()
+                .forEach(topic -> ids.put(topic.name(), topic.topicId()));
+        return ids;
     }
 
     public static MetadataRequestData metadataRequest(@Nullable List<String> topics) {
@@ -181,8 +194,7 @@ public final class Cluster {
     private <T> T retry(String action, Duration limit, Function<InetSocketAddress, Optional<T>> attempt) {
         long deadline = System.nanoTime() + limit.toNanos();
         while (true) {
-            List<InetSocketAddress> known = addresses;
-            Optional<T> answer = attempt.apply(known.get(Math.floorMod(turn.getAndIncrement(), known.size())));
+            Optional<T> answer = attempt.apply(nextBroker());
             if (answer.isPresent()) {
                 return answer.get();
             }

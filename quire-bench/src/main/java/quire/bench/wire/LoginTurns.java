@@ -1,10 +1,16 @@
 package quire.bench.wire;
 
 import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 
-/** Lets each event loop have only a few logins under way, so that it never starts more than it can finish in time. */
+/**
+ * Lets each event loop have only a few logins under way at each broker, so that it never starts more than it can finish in time.
+ * With one line for all brokers, those at a silent one would hold up the rest.
+ */
 public final class LoginTurns {
     private static final int AT_ONCE = 16;
 
@@ -13,12 +19,13 @@ public final class LoginTurns {
         int underWay;
     }
 
-    private final ThreadLocal<Line> lines = ThreadLocal.withInitial(Line::new);
+    private final ThreadLocal<Map<InetSocketAddress, Line>> lines = ThreadLocal.withInitial(HashMap::new);
 
     /** @param login starts one, and gives a future that completes on this loop however it ends */
-    void await(Supplier<Future<?>> login) {
-        lines.get().waiting.add(login);
-        startNext(lines.get());
+    void await(InetSocketAddress broker, Supplier<Future<?>> login) {
+        Line line = lines.get().computeIfAbsent(broker, _ -> new Line());
+        line.waiting.add(login);
+        startNext(line);
     }
 
     private static void startNext(Line line) {

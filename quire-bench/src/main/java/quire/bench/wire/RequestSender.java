@@ -28,11 +28,6 @@ public final class RequestSender implements AutoCloseable {
         this.timeout = timeout;
     }
 
-    /** The same client on new connections. */
-    RequestSender another() {
-        return new RequestSender(loop, identity, timeout);
-    }
-
     /** Returns the filled response, or nothing if the connection failed. Not for responses that carry records. */
     public <T extends ApiMessage> Optional<T> call(InetSocketAddress broker, ApiMessage request, T response) {
         return exchange(
@@ -70,6 +65,15 @@ public final class RequestSender implements AutoCloseable {
             connections.put(broker, connection);
         }
         return connection;
+    }
+
+    /** Closes its connections to all other brokers. */
+    public void keepOnly(InetSocketAddress broker) {
+        loop.execute(() -> connections.forEach((address, connection) -> {
+            if (!address.equals(broker)) {
+                connection.close();
+            }
+        }));
     }
 
     @Override

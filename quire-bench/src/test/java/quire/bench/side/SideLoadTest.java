@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import quire.bench.wire.BenchException;
 
 class SideLoadTest {
     @Test
@@ -29,5 +30,21 @@ class SideLoadTest {
         load.end();
 
         assertThat(load.finish(Duration.ofSeconds(20)).violations()).isZero();
+    }
+
+    @Test
+    @SuppressWarnings("NullAway") // It uses nothing that loads share.
+    void aWorkerThatGivesUpSpoilsTheVerdictWithoutWithholdingIt() {
+        var load = new SideLoad(null) {
+            @Override
+            void begin(long measureFrom) {
+                spawn(() -> {
+                    throw new BenchException("could not read metadata");
+                });
+            }
+        };
+        load.start(System.nanoTime(), System.nanoTime());
+
+        assertThat(load.finish(Duration.ofSeconds(20)).counts()).containsKey("gave up: could not read metadata");
     }
 }
