@@ -1,5 +1,6 @@
 package quire.sqs;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -89,6 +90,14 @@ record QueueAccess(PartitionLocator locator) {
                 : SqsResult.DENIED;
     }
 
+    /** For a request that has gone by these attributes of its queue, as this node knew them. */
+    SqsDesk.Client unlessOutdated(SqsDesk.Client client, Topic topic, List<QueueAttribute> used) {
+        return () -> locator.catalog().topic(topic.number()) instanceof Topic latest
+                        && used.stream().anyMatch(attribute -> attribute.of(latest) != attribute.of(topic))
+                ? SqsResult.OUTDATED
+                : client.admit();
+    }
+
     /** @throws SqsException unless it is a success */
     static SqsAnswer requireOk(SqsAnswer answer) {
         return switch (answer.result()) {
@@ -96,6 +105,7 @@ record QueueAccess(PartitionLocator locator) {
             case UNAVAILABLE ->
                 throw SqsError.SERVICE_UNAVAILABLE.because(
                         "The queue's leader didn't answer in time. A change may take effect all the same.");
+            case OUTDATED -> throw SqsError.SERVICE_UNAVAILABLE.because("The queue's attributes have just changed.");
             case NO_QUEUE -> throw QueueNames.missing();
             case DENIED -> throw SqsError.ACCESS_DENIED.because("The login has just lost its key or its right.");
             case THROTTLED ->

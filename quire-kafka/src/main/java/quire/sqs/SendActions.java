@@ -13,6 +13,7 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.SqsDesk;
+import quire.feature.queues.SqsResult;
 import quire.kafka.FrontEndClock;
 import quire.model.TimeOfDay;
 import quire.model.WatchedFuture;
@@ -43,7 +44,7 @@ record SendActions(QueueAccess queues, SqsDesk desk) {
             throw SqsError.BATCH_REQUEST_TOO_LONG.because("A batch's messages may have %d bytes in all, not %d."
                     .formatted(QueueAttribute.MAX_MESSAGE_BYTES.most, bytes));
         }
-        return () -> queues.with(call, name, AclOperation.WRITE, topic -> store(call, topic, entries));
+        return () -> store(call, name, entries);
     }
 
     private Outgoing read(Parameters entry, FrontEndClock clock) {
@@ -96,6 +97,14 @@ record SendActions(QueueAccess queues, SqsDesk desk) {
         return attributes;
     }
 
+    /** Clients take a refusal as final, and this node may not have heard that the queue takes larger messages. */
+    private CompletableFuture<Map<String, Object>> store(SqsCall call, String name, Entries<Outgoing> given) {
+        int largest = given.values().stream().mapToInt(Outgoing::sizeBytes).max().orElse(0);
+        return queues.with(call, name, AclOperation.WRITE, topic -> largest <= QueueAttribute.MAX_MESSAGE_BYTES.of(topic)
+                ? store(call, topic, given)
+                : queues.afterSync(call, () -> store(call, queues.require(call, name, AclOperation.WRITE), given)));
+    }
+
     private CompletableFuture<Map<String, Object>> store(SqsCall call, Topic topic, Entries<Outgoing> given) {
         int maxBytes = QueueAttribute.MAX_MESSAGE_BYTES.of(topic);
         Entries<Outgoing> entries = given.map(message -> {
@@ -114,14 +123,18 @@ record SendActions(QueueAccess queues, SqsDesk desk) {
         if (records.isEmpty()) {
             return WatchedFuture.completedFuture(entries.toResult(Outgoing::result));
         }
-        return desk.send(
-                        topic,
-                        MessageLayout.batchOf(records),
-                        QueueAccess.clientOf(call, topic, AclOperation.WRITE, false))
-                .thenApplyAsync(
+        SqsDesk.Client client = queues.unlessOutdated(
+                QueueAccess.clientOf(call, topic, AclOperation.WRITE, false),
+                topic,
+                List.of(QueueAttribute.DELAY, QueueAttribute.MAX_MESSAGE_BYTES));
+        return desk.send(topic, MessageLayout.batchOf(records), client)
+                .thenComposeAsync(
                         answer -> {
+                            if (answer.result() == SqsResult.OUTDATED) {
+                                return store(call, topic.name(), given);
+                            }
                             QueueAccess.requireOk(answer);
-                            return entries.toResult(Outgoing::result);
+                            return WatchedFuture.completedFuture(entries.toResult(Outgoing::result));
                         },
                         call.loop());
     }

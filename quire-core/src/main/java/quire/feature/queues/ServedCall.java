@@ -10,6 +10,10 @@ final class ServedCall {
     final int from;
 
     final SqsMessage.Envelope envelope;
+
+    /** For its reply. */
+    long permit = Permits.NONE;
+
     private final LinkRoom links;
     private final BiConsumer<ServedCall, SqsAnswer> reply;
     private LinkRoom.@Nullable Booking booking;

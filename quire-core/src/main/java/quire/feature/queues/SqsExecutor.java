@@ -24,7 +24,8 @@ final class SqsExecutor {
     private final QueueNode node;
     private final LinkRoom links;
     private final Wakes wakes;
-    private final RightsVersions rights;
+    private final CheckedVersions checked;
+    private final Permits permits;
     private final RecentCalls recent = new RecentCalls();
 
     /** The receives that may be withdrawn, until their answers. */
@@ -34,19 +35,21 @@ final class SqsExecutor {
         this.node = node;
         this.links = links;
         this.wakes = new Wakes(node);
-        this.rights = new RightsVersions(node.context.cluster());
+        this.permits = new Permits(node.context::elapsedNanos);
+        this.checked = new CheckedVersions(node.context.cluster());
     }
 
     void onMetadata() {
-        rights.onMetadata();
+        checked.onMetadata();
     }
 
     void tenantChanged(String tenant) {
-        rights.tenantChanged(tenant);
+        checked.tenantChanged(tenant);
     }
 
     void tick() {
         wakes.tick();
+        permits.tick();
     }
 
     void receive(Member from, SqsMessage.Request request) {
@@ -67,7 +70,7 @@ final class SqsExecutor {
         } else if (verdict == RecentCalls.Verdict.TOO_OLD || envelope.isWithdrawable()) {
             // It follows any earlier reply on that reply's lane, so it arrives first only if that one is lost.
             boolean followsLarge = envelope.isWithdrawable() && verdict != RecentCalls.Verdict.REPEAT;
-            send(from, new SqsMessage.Reply(envelope.id(), SqsAnswer.of(SqsResult.UNAVAILABLE), 0, followsLarge));
+            send(from, new SqsMessage.Reply(envelope.id(), SqsAnswer.of(SqsResult.UNAVAILABLE), 0, followsLarge, Permits.NONE));
         }
     }
 
@@ -76,18 +79,18 @@ final class SqsExecutor {
         if (answer.sizeBytes() > SqsMessage.SMALL_BYTES) {
             recent.noteLargeReply(id.from, id.id);
         }
-        boolean isRefused = answer.result() == SqsResult.UNAVAILABLE && !call.mayHaveEffect() && knowsWithdrawals();
+        boolean isRefused = answer.result() == SqsResult.UNAVAILABLE && !call.mayHaveEffect() && isAtVersion4();
         send(
                 id.from,
                 new SqsMessage.Reply(
-                        id.id, answer, isRefused ? node.context.config().self().incarnation() : 0, false));
+                        id.id, answer, isRefused ? node.context.config().self().incarnation() : 0, false, call.permit));
     }
 
     private void send(Member to, SqsMessage.Reply reply) {
         node.context.network().send(to.node(), reply);
     }
 
-    private boolean knowsWithdrawals() {
+    private boolean isAtVersion4() {
         return node.context.cluster().versions().allows(SqsMessage.Withdraw.FIRST_VERSION);
     }
 
@@ -95,8 +98,8 @@ final class SqsExecutor {
         SqsMessage.Envelope envelope = request.envelope();
         if (!(node.catalog().topicOfPartition(envelope.partitionId()) instanceof Topic topic)
                 || !SqsTopics.isQueue(topic)
-                || envelope.metadataVersion() < rights.of(topic.tenant())
-                || (envelope.isWithdrawable() && !knowsWithdrawals())) {
+                || envelope.metadataVersion() < checked.of(topic.tenant())
+                || ((envelope.isWithdrawable() || request instanceof SqsMessage.AskPermit) && !isAtVersion4())) {
             call.answer(SqsResult.UNAVAILABLE);
             return;
         }
@@ -149,7 +152,7 @@ final class SqsExecutor {
     }
 
     private void serve(Member from, SqsMessage.Request request, ActiveQueue queue, ServedCall call) {
-        if (!(queue.sqs instanceof SqsQueue sqs) || queue.refresh() == null) {
+        if (!(queue.sqs instanceof SqsQueue sqs) || queue.refresh() == null || (isAtVersion4() && !permits.tryUse(request))) {
             call.answer(SqsResult.UNAVAILABLE);
             return;
         }
@@ -161,6 +164,10 @@ final class SqsExecutor {
             case SqsMessage.Withdraw withdrawal -> {
                 withdrawal.ids().forEach(id -> forestall(new CallId(from, id)));
                 sqs.withdraw(withdrawal.ids(), call);
+            }
+            case SqsMessage.AskPermit _ -> {
+                call.permit = permits.issue();
+                call.answer(SqsResult.OK);
             }
             case SqsMessage.Count _ -> count(queue, call::answer);
             case SqsMessage.Purge _ -> {

@@ -30,19 +30,20 @@ public sealed interface SqsMessage extends Message {
      * @param epoch the partition's, as clients see it. No other epoch's leader carries the request out.
      * @param metadataVersion by which the client's login and rights were checked
      * @param oldestOpenId 0, unless it is a receive that may be {@linkplain Withdraw withdrawn}. See {@link Handout}.
+     * @param permit see {@link Permits}
      */
     record Envelope(
             long id,
             long partitionId,
             int epoch,
             long metadataVersion,
-            @Since(Withdraw.FIRST_VERSION) long oldestOpenId) {
+            @Since(Withdraw.FIRST_VERSION) long oldestOpenId, @Since(Withdraw.FIRST_VERSION) long permit) {
         void write(ByteWriter out) {
-            out.int64(id).int64(partitionId).int32(epoch).int64(metadataVersion).int64(oldestOpenId);
+            out.int64(id).int64(partitionId).int32(epoch).int64(metadataVersion).int64(oldestOpenId).int64(permit);
         }
 
         static Envelope read(ByteReader in) {
-            return new Envelope(in.int64(), in.int64(), in.int32(), in.int64(), in.int64());
+            return new Envelope(in.int64(), in.int64(), in.int32(), in.int64(), in.int64(), in.int64());
         }
 
         boolean isWithdrawable() {
@@ -79,6 +80,9 @@ public sealed interface SqsMessage extends Message {
     @Since(FIRST_VERSION)
     record Purge(Envelope envelope) implements Request {}
 
+    @Since(Withdraw.FIRST_VERSION)
+    record AskPermit(Envelope envelope) implements Request {}
+
     /** No reply to these receives will be used. Whatever they have hidden is given back, and they hide nothing later. */
     @Since(Withdraw.FIRST_VERSION)
     record Withdraw(Envelope envelope, List<Long> ids) implements Request {
@@ -88,13 +92,14 @@ public sealed interface SqsMessage extends Message {
     /**
      * @param refusedBy the incarnation of a node that has done nothing for the request, or 0 if it may have
      * @param followsLargeReply it answers a repeat, and must not overtake the first reply
+     * @param permit if one was asked for
      */
     @Since(FIRST_VERSION)
     record Reply(
             long id,
             SqsAnswer answer,
             @Since(Withdraw.FIRST_VERSION) long refusedBy,
-            @Since(Withdraw.FIRST_VERSION) boolean followsLargeReply)
+            @Since(Withdraw.FIRST_VERSION) boolean followsLargeReply, @Since(Withdraw.FIRST_VERSION) long permit)
             implements SqsMessage, PeerReply {
         @Override
         public Message.Lane lane() {
@@ -106,7 +111,7 @@ public sealed interface SqsMessage extends Message {
     @Since(FIRST_VERSION)
     record Wake(long partitionId) implements SqsMessage {}
 
-    MessageFamily<SqsMessage> FAMILY = new MessageFamily<>(SqsMessage.class, 192, 199)
+    MessageFamily<SqsMessage> FAMILY = new MessageFamily<>(SqsMessage.class, 192, 207)
             .add(
                     192,
                     Send.class,
@@ -142,12 +147,13 @@ public sealed interface SqsMessage extends Message {
                     (m, out) -> out.int64(m.id())
                             .struct(m.answer(), SqsAnswer::write)
                             .int64(m.refusedBy())
-                            .bool(m.followsLargeReply()),
-                    in -> new Reply(in.int64(), in.struct(SqsAnswer::read), in.int64(), in.bool()))
+                            .bool(m.followsLargeReply()).int64(m.permit()),
+                    in -> new Reply(in.int64(), in.struct(SqsAnswer::read), in.int64(), in.bool(), in.int64()))
             .add(198, Wake.class, (m, out) -> out.int64(m.partitionId()), in -> new Wake(in.int64()))
             .add(
                     199,
                     Withdraw.class,
                     (m, out) -> out.struct(m.envelope(), Envelope::write).list(m.ids(), (id, each) -> each.int64(id)),
-                    in -> new Withdraw(in.struct(Envelope::read), in.list(ByteReader::int64)));
+                    in -> new Withdraw(in.struct(Envelope::read), in.list(ByteReader::int64)))
+.add(200, AskPermit.class, (m, out) -> out.struct(m.envelope(), Envelope::write), in -> new AskPermit(in.struct(Envelope::read)));
 }

@@ -20,7 +20,9 @@ final class SqsOperation {
     private static final int HOLD_TICKS = Ticks.ofMillis(10_000);
 
     /** Longer than a leader takes to refuse what it can't commit. */
-    private static final int SILENCE_TICKS = Ticks.ofMillis(4000);
+    static final int SILENCE_MILLIS = 4000;
+
+    private static final int SILENCE_TICKS = Ticks.ofMillis(SILENCE_MILLIS);
 
     /** How often a receive is sent again under its id. */
     private static final int ENQUIRY_TICKS = Ticks.ofMillis(1500);
@@ -31,7 +33,7 @@ final class SqsOperation {
     enum Kind {
         /** More tries change nothing, whenever they arrive: a count, a deletion, a withdrawal or a {@linkplain BatchNumbers numbered} send. */
         REPEATABLE,
-        /** A purge or a change of visibility could undo a later request. It is made again only once the last try can't arrive any more. */
+        /** A purge or a change of visibility could undo a later request. So each try needs a {@linkplain Permits permit}, and follows the last one's answer or epoch. */
         CHANGE,
         /** The next delivery gets the same number, so a try in doubt is the last. */
         GIVE_BACK,
@@ -49,6 +51,8 @@ final class SqsOperation {
             return sendBytes > SqsMessage.SMALL_BYTES;
         }
     }
+
+    private record Permit(Leader from, long value) {}
 
     private final SqsCalls calls;
     private final NodeContext node;
@@ -90,6 +94,10 @@ final class SqsOperation {
     }
 
     void tryNow() {
+        tryWith(null);
+    }
+
+    private void tryWith(@Nullable Permit permit) {
         if (isDone) {
             return;
         }
@@ -106,12 +114,12 @@ final class SqsOperation {
                 || (order.kind == Kind.RECEIVE && calls.receives.isWithdrawing(topic))) {
             take(SqsAnswer.of(SqsResult.UNAVAILABLE));
         } else if (order.kind != Kind.RECEIVE && !order.isLargeSend()) {
-            new Attempt(leader, null).start();
+            new Attempt(leader, null, permit != null && permit.from.equals(leader) ? permit.value : Permits.NONE).start();
         } else {
             var path = new CallWindows.Path(topic.tenant(), leader.node(), order.isLargeSend());
             if (calls.windows.enter(path, topic.partitionId(0), order.sendBytes, this::tryNow)
                     instanceof CallWindows.Place place) {
-                new Attempt(leader, place).start();
+                new Attempt(leader, place, Permits.NONE).start();
             }
         }
     }
@@ -157,22 +165,26 @@ final class SqsOperation {
         private final CallWindows.@Nullable Place place;
         private final long metadataVersion = node.cluster().version();
         private final boolean isWithdrawable;
+        private final boolean asksPermit;
         private final SqsMessage.Request request;
         private int silentTicks;
         private boolean isSent;
 
-        Attempt(Leader leader, CallWindows.@Nullable Place place) {
+        Attempt(Leader leader, CallWindows.@Nullable Place place, long permit) {
             this.leader = leader;
             this.place = place;
             this.call = node.calls().open(SqsMessage.Reply.class, PATIENCE, this);
-            this.isWithdrawable =
-                    order.kind == Kind.RECEIVE && node.cluster().versions().allows(SqsMessage.Withdraw.FIRST_VERSION);
-            this.request = order.request.apply(new SqsMessage.Envelope(
+            boolean isAtVersion4 = node.cluster().versions().allows(SqsMessage.Withdraw.FIRST_VERSION);
+            this.isWithdrawable = order.kind == Kind.RECEIVE && isAtVersion4;
+            this.asksPermit = order.kind == Kind.CHANGE && isAtVersion4 && permit == Permits.NONE;
+            var envelope = new SqsMessage.Envelope(
                     call.id(),
                     topic.partitionId(0),
                     leader.epoch(),
                     metadataVersion,
-                    isWithdrawable ? calls.receives.open(topic, call.id()) : 0));
+                    isWithdrawable ? calls.receives.open(topic, call.id()) : 0,
+                    permit);
+            this.request = asksPermit ? new SqsMessage.AskPermit(envelope) : order.request.apply(envelope);
         }
 
         void start() {
@@ -231,6 +243,8 @@ final class SqsOperation {
                 finish(answer);
             } else if (isRefused && node.cluster().version() != metadataVersion) {
                 tryNow();
+            } else if (asksPermit && answer.result() == SqsResult.OK) {
+                tryWith(new Permit(leader, reply.permit()));
             } else {
                 take(answer);
             }
@@ -240,7 +254,7 @@ final class SqsOperation {
             if (isWithdrawable) {
                 call.end();
                 calls.receives.abandon(topic, call.id());
-            } else if (doubted == null) {
+            } else if (doubted == null && !asksPermit) {
                 doubted = leader;
             }
         }
@@ -269,7 +283,7 @@ final class SqsOperation {
         }
 
         private boolean hasWaitedEnough(Leader now) {
-            boolean isSafeToRepeat = order.kind == Kind.REPEATABLE || isWithdrawable;
+            boolean isSafeToRepeat = order.kind == Kind.REPEATABLE || isWithdrawable || asksPermit;
             if (!now.member().equals(leader.member())
                     && (isSafeToRepeat || !node.cluster().topology().isRunning(leader.member()))) {
                 return true;
@@ -284,7 +298,7 @@ final class SqsOperation {
         private void giveUp(Leader now) {
             boolean mayTryAgain = switch (order.kind) {
                 case REPEATABLE -> true;
-                case CHANGE -> now.epoch() != leader.epoch();
+                case CHANGE -> asksPermit || now.epoch() != leader.epoch();
                 case GIVE_BACK -> false;
                 case RECEIVE -> isWithdrawable;
             };

@@ -19,7 +19,9 @@ public enum SqsResult implements Coded {
     /** The disks, the heap or the tenant's room for queues is full. */
     NO_ROOM(6),
     /** The queue may have more messages, but no room to hide them in. Only a receive without a wait is told. */
-    TOO_MANY_IN_FLIGHT(7);
+    TOO_MANY_IN_FLIGHT(7),
+    /** The request went by attributes that its queue no longer has. Only a {@link SqsDesk.Client} says so, and no node to another. */
+    OUTDATED(8);
 
     private final int code;
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Topic;
 import quire.spi.Inbox;
@@ -49,6 +50,13 @@ public final class SqsService implements SqsDesk {
     @Override
     public void tenantChanged(String tenant) {
         executor.tenantChanged(tenant);
+    }
+
+    @Override
+    public void topicChanged(@Nullable Topic before, @Nullable Topic after) {
+        if (before != null && after != null && SqsTopics.isQueue(after) && !before.settings().equals(after.settings())) {
+            executor.tenantChanged(after.tenant());
+        }
     }
 
     @Override

@@ -38,8 +38,10 @@ class SqsLostCallsTest extends SqsThroughAnotherNode {
     }
 
     private CompletableFuture<SqsAnswer> withReplyLost(CompletableFuture<SqsAnswer> request, Then then) {
-        SimulatedNetwork.Hold lost = holdFirst(SqsMessage.Reply.class);
+        SimulatedNetwork.Hold lost =
+                cluster.network().hold(sent -> sent.message() instanceof SqsMessage.Reply reply && reply.permit() == 0);
         cluster.runUntil(() -> lost.size() == 1, ofSeconds(1));
+        lost.close();
         switch (then) {
             case NOTHING -> {}
             case A_MOVE -> queue.routeTo(journalsElsewhere().getFirst());

@@ -7,10 +7,10 @@ import java.util.Set;
 import quire.model.metadata.ClusterState;
 
 /**
- * For each tenant, a version of the metadata since which its logins and rights haven't changed. A revocation is confirmed once the
- * leaders have it, so they take no request that was checked by an older one.
+ * For each tenant, a version of the metadata since which its logins, its rights and its SQS queues' attributes haven't changed. A
+ * revocation is confirmed once the leaders have it, so they take no request that was checked by an older one.
  */
-final class RightsVersions {
+final class CheckedVersions {
     private static final int MAX_REMEMBERED = 4096;
 
     private final ClusterState cluster;
@@ -28,7 +28,7 @@ final class RightsVersions {
 
     private long tenantsRevision;
 
-    RightsVersions(ClusterState cluster) {
+    CheckedVersions(ClusterState cluster) {
         this.cluster = cluster;
     }
 
@@ -43,7 +43,7 @@ final class RightsVersions {
         if (version < latestVersion) {
             byTenant.clear();
             earlierVersion = version;
-        } else if (revision == tenantsRevision) {
+        } else if (revision == tenantsRevision && justChanged.isEmpty()) {
             return;
         }
         tenantsRevision = revision;
