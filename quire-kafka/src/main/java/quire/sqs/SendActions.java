@@ -99,10 +99,16 @@ record SendActions(QueueAccess queues, SqsDesk desk) {
 
     /** Clients take a refusal as final, and this node may not have heard that the queue takes larger messages. */
     private CompletableFuture<Map<String, Object>> store(SqsCall call, String name, Entries<Outgoing> given) {
-        int largest = given.values().stream().mapToInt(Outgoing::sizeBytes).max().orElse(0);
-        return queues.with(call, name, AclOperation.WRITE, topic -> largest <= QueueAttribute.MAX_MESSAGE_BYTES.of(topic)
-                ? store(call, topic, given)
-                : queues.afterSync(call, () -> store(call, queues.require(call, name, AclOperation.WRITE), given)));
+        int largest =
+                given.values().stream().mapToInt(Outgoing::sizeBytes).max().orElse(0);
+        return queues.with(
+                call,
+                name,
+                AclOperation.WRITE,
+                topic -> largest <= QueueAttribute.MAX_MESSAGE_BYTES.of(topic)
+                        ? store(call, topic, given)
+                        : queues.afterSync(
+                                call, () -> store(call, queues.require(call, name, AclOperation.WRITE), given)));
     }
 
     private CompletableFuture<Map<String, Object>> store(SqsCall call, Topic topic, Entries<Outgoing> given) {

@@ -297,6 +297,11 @@ final class EngineHost implements Host {
     }
 
     @Override
+    public long spareBytes(int node, Message.Lane lane) {
+        return links.spareBytes(node, lane);
+    }
+
+    @Override
     public void reply(Member caller, Message message) {
         links.reply(caller, message);
     }

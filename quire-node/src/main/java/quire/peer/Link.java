@@ -113,6 +113,12 @@ final class Link {
                 + (channel == null ? 0 : Sockets.queuedBytes(channel) + (outlet == null ? 0 : outlet.waitingBytes()));
     }
 
+    /** See {@link quire.model.Network#spareBytes}. Half is left for the senders that don't ask. */
+    long spareBytes() {
+        long mostBytes = channel != null && !isMoving ? Shaper.MAX_WAITING_BYTES : MAX_BYTES_WHILE_DIALLING;
+        return (links.isShortOfMemory() ? Math.min(mostBytes, MAX_BYTES_WHILE_SHORT) : mostBytes) / 2 - queuedBytes();
+    }
+
     private boolean hasRoom() {
         if (links.isShortOfMemory() && queuedBytes() >= MAX_BYTES_WHILE_SHORT) {
             return false;

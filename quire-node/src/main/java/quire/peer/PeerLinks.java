@@ -248,6 +248,13 @@ public final class PeerLinks implements Network {
     }
 
     @Override
+    public long spareBytes(int node, Message.Lane lane) {
+        return node == self.node() || !addresses.has(node)
+                ? Long.MAX_VALUE
+                : link(node, lane).spareBytes();
+    }
+
+    @Override
     public void reply(Member caller, Message message) {
         loop.execute(() -> {
             if (duplicates.get(caller) instanceof Channel channel) {

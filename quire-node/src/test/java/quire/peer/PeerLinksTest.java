@@ -51,6 +51,7 @@ import quire.model.metadata.Topology;
 import quire.pacing.Pace;
 import quire.pacing.PacedLoop;
 import quire.protocol.ControlMessage;
+import quire.protocol.FrontEndMessage;
 import quire.protocol.MessageCodec;
 import quire.protocol.ReplicationMessage;
 
@@ -261,6 +262,28 @@ class PeerLinksTest {
         assertThat(wasFull).isTrue();
         assertThat(readBytes).isEqualTo(20_000_000);
         assertThat(one.links.sentBytes()).isBetween(readBytes, readBytes + (100 << 20));
+    }
+
+    @Test
+    void whatIsSentOnlyWhileBytesAreSpareAllArrives() throws Exception {
+        Peer one = new Peer(1, 10, 5);
+        Message large = new FrontEndMessage.Answer(1, false, new byte[1_000_000]);
+
+        try (Socket link = sendAsNodeTwo(address(2), Message.Lane.BULK, out -> MessageCodec.write(PULL, out))) {
+            one.await("2/20 " + PULL);
+            int sent = one.loop
+                    .submit(() -> {
+                        int count = 0;
+                        for (; count < 100 && one.links.spareBytes(2, Message.Lane.BULK) > 0; count++) {
+                            one.links.send(2, large);
+                        }
+                        return count;
+                    })
+                    .get();
+
+            assertThat(sent).isBetween(1, 32);
+            assertThat(link.getInputStream().readNBytes(sent * 1_000_000)).hasSize(sent * 1_000_000);
+        }
     }
 
     @Test

@@ -70,7 +70,10 @@ final class SqsExecutor {
         } else if (verdict == RecentCalls.Verdict.TOO_OLD || envelope.isWithdrawable()) {
             // It follows any earlier reply on that reply's lane, so it arrives first only if that one is lost.
             boolean followsLarge = envelope.isWithdrawable() && verdict != RecentCalls.Verdict.REPEAT;
-            send(from, new SqsMessage.Reply(envelope.id(), SqsAnswer.of(SqsResult.UNAVAILABLE), 0, followsLarge, Permits.NONE));
+            send(
+                    from,
+                    new SqsMessage.Reply(
+                            envelope.id(), SqsAnswer.of(SqsResult.UNAVAILABLE), 0, followsLarge, Permits.NONE));
         }
     }
 
@@ -152,7 +155,9 @@ final class SqsExecutor {
     }
 
     private void serve(Member from, SqsMessage.Request request, ActiveQueue queue, ServedCall call) {
-        if (!(queue.sqs instanceof SqsQueue sqs) || queue.refresh() == null || (isAtVersion4() && !permits.tryUse(request))) {
+        if (!(queue.sqs instanceof SqsQueue sqs)
+                || queue.refresh() == null
+                || (isAtVersion4() && !permits.tryUse(request))) {
             call.answer(SqsResult.UNAVAILABLE);
             return;
         }

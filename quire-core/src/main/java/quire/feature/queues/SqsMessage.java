@@ -37,9 +37,15 @@ public sealed interface SqsMessage extends Message {
             long partitionId,
             int epoch,
             long metadataVersion,
-            @Since(Withdraw.FIRST_VERSION) long oldestOpenId, @Since(Withdraw.FIRST_VERSION) long permit) {
+            @Since(Withdraw.FIRST_VERSION) long oldestOpenId,
+            @Since(Withdraw.FIRST_VERSION) long permit) {
         void write(ByteWriter out) {
-            out.int64(id).int64(partitionId).int32(epoch).int64(metadataVersion).int64(oldestOpenId).int64(permit);
+            out.int64(id)
+                    .int64(partitionId)
+                    .int32(epoch)
+                    .int64(metadataVersion)
+                    .int64(oldestOpenId)
+                    .int64(permit);
         }
 
         static Envelope read(ByteReader in) {
@@ -99,7 +105,8 @@ public sealed interface SqsMessage extends Message {
             long id,
             SqsAnswer answer,
             @Since(Withdraw.FIRST_VERSION) long refusedBy,
-            @Since(Withdraw.FIRST_VERSION) boolean followsLargeReply, @Since(Withdraw.FIRST_VERSION) long permit)
+            @Since(Withdraw.FIRST_VERSION) boolean followsLargeReply,
+            @Since(Withdraw.FIRST_VERSION) long permit)
             implements SqsMessage, PeerReply {
         @Override
         public Message.Lane lane() {
@@ -147,7 +154,8 @@ public sealed interface SqsMessage extends Message {
                     (m, out) -> out.int64(m.id())
                             .struct(m.answer(), SqsAnswer::write)
                             .int64(m.refusedBy())
-                            .bool(m.followsLargeReply()).int64(m.permit()),
+                            .bool(m.followsLargeReply())
+                            .int64(m.permit()),
                     in -> new Reply(in.int64(), in.struct(SqsAnswer::read), in.int64(), in.bool(), in.int64()))
             .add(198, Wake.class, (m, out) -> out.int64(m.partitionId()), in -> new Wake(in.int64()))
             .add(
@@ -155,5 +163,9 @@ public sealed interface SqsMessage extends Message {
                     Withdraw.class,
                     (m, out) -> out.struct(m.envelope(), Envelope::write).list(m.ids(), (id, each) -> each.int64(id)),
                     in -> new Withdraw(in.struct(Envelope::read), in.list(ByteReader::int64)))
-.add(200, AskPermit.class, (m, out) -> out.struct(m.envelope(), Envelope::write), in -> new AskPermit(in.struct(Envelope::read)));
+            .add(
+                    201,
+                    AskPermit.class,
+                    (m, out) -> out.struct(m.envelope(), Envelope::write),
+                    in -> new AskPermit(in.struct(Envelope::read)));
 }

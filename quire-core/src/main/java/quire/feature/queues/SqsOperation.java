@@ -114,7 +114,8 @@ final class SqsOperation {
                 || (order.kind == Kind.RECEIVE && calls.receives.isWithdrawing(topic))) {
             take(SqsAnswer.of(SqsResult.UNAVAILABLE));
         } else if (order.kind != Kind.RECEIVE && !order.isLargeSend()) {
-            new Attempt(leader, null, permit != null && permit.from.equals(leader) ? permit.value : Permits.NONE).start();
+            new Attempt(leader, null, permit != null && permit.from.equals(leader) ? permit.value : Permits.NONE)
+                    .start();
         } else {
             var path = new CallWindows.Path(topic.tenant(), leader.node(), order.isLargeSend());
             if (calls.windows.enter(path, topic.partitionId(0), order.sendBytes, this::tryNow)
@@ -228,8 +229,9 @@ final class SqsOperation {
             }
             boolean isRefused = answer.result() == SqsResult.UNAVAILABLE;
             // A later run of that node can't know what this one did with an earlier copy of the request.
-            boolean isInDoubt =
-                    isRefused && reply.refusedBy() != leader.member().incarnation();
+            boolean isInDoubt = isRefused
+                    && !asksPermit
+                    && reply.refusedBy() != leader.member().incarnation();
             if (isInDoubt) {
                 noteDoubt();
             } else if (isWithdrawable) {

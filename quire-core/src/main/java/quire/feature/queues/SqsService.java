@@ -54,7 +54,10 @@ public final class SqsService implements SqsDesk {
 
     @Override
     public void topicChanged(@Nullable Topic before, @Nullable Topic after) {
-        if (before != null && after != null && SqsTopics.isQueue(after) && !before.settings().equals(after.settings())) {
+        if (before != null
+                && after != null
+                && SqsTopics.isQueue(after)
+                && !before.settings().equals(after.settings())) {
             executor.tenantChanged(after.tenant());
         }
     }

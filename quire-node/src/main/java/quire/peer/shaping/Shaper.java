@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 /** Writes a node's bulk bytes as its {@link SendBudget} allows, in slices that take no account of frames. Only for the loop. */
 public final class Shaper {
     private static final long STEP_NANOS = 1_000_000;
-    private static final int MAX_WAITING_BYTES = 32 << 20;
+    public static final int MAX_WAITING_BYTES = 32 << 20;
 
     /** A connection that has sent less since the last probes can't have made a queue worth finding. */
     private static final int PROBED_BYTES = 1024;

@@ -26,7 +26,8 @@ class SqsLateChangesTest extends SqsThroughAnotherNode {
     @Test
     void aPurgeThatGotNoAnswerInTimeTakesNoLaterMessage() {
         SimulatedNetwork.Hold late = holdFirst(SqsMessage.Purge.class);
-        assertThat(answerTo(deskOf(asked).purge(queue.topic(), PRESENT)).result()).isEqualTo(SqsResult.UNAVAILABLE);
+        assertThat(answerTo(deskOf(asked).purge(queue.topic(), PRESENT)).result())
+                .isEqualTo(SqsResult.UNAVAILABLE);
         answerTo(send("later"));
 
         late.deliver();
@@ -43,7 +44,9 @@ class SqsLateChangesTest extends SqsThroughAnotherNode {
         var _ = deskOf(asked).purge(queue.topic(), () -> hasClientLeft ? SqsResult.DENIED : SqsResult.OK);
         cluster.runFor(ofMillis(stallMillis));
         hasClientLeft = true;
-        assertThat(answerTo(deskOf(queue.leader()).purge(queue.topic(), PRESENT)).result()).isEqualTo(SqsResult.OK);
+        assertThat(answerTo(deskOf(queue.leader()).purge(queue.topic(), PRESENT))
+                        .result())
+                .isEqualTo(SqsResult.OK);
         answerTo(send("later"));
 
         late.deliver();
@@ -58,11 +61,16 @@ class SqsLateChangesTest extends SqsThroughAnotherNode {
         answerTo(send("job"));
         answerTo(poll(queue, 0));
         SimulatedNetwork.Hold late = holdFirst(SqsMessage.Settle.class);
-        var _ = deskOf(asked).settle(queue.topic(), List.of(new Settlement(0, 1, 1000)), () -> hasClientLeft ? SqsResult.DENIED : SqsResult.OK);
+        var _ = deskOf(asked)
+                .settle(
+                        queue.topic(),
+                        List.of(new Settlement(0, 1, 1000)),
+                        () -> hasClientLeft ? SqsResult.DENIED : SqsResult.OK);
         cluster.runFor(ofMillis(stallMillis));
         hasClientLeft = true;
         List<Settlement> extension = List.of(new Settlement(0, 1, HOUR_MILLIS));
-        assertThat(answerTo(deskOf(queue.leader()).settle(queue.topic(), extension, PRESENT)).result())
+        assertThat(answerTo(deskOf(queue.leader()).settle(queue.topic(), extension, PRESENT))
+                        .result())
                 .isEqualTo(SqsResult.OK);
 
         late.deliver();
@@ -75,14 +83,16 @@ class SqsLateChangesTest extends SqsThroughAnotherNode {
     void aNodeThatHasNotHeardOfNewAttributesStoresNothingByTheOld() {
         SimulatedNetwork.Hold news = cluster.network().holdMetadataFor(asked);
         Topic old = queue.topic();
-        cluster.administer(new AdminCommand.ConfigureTopic(old.number(), Map.of(Topic.RETENTION_MS, "900000"), List.of()));
+        cluster.administer(
+                new AdminCommand.ConfigureTopic(old.number(), Map.of(Topic.RETENTION_MS, "900000"), List.of()));
         cluster.await(queue.leader().broker().sync());
         SqsDesk.Client client = () -> asked.broker().cluster().catalog().topic(old.number()) instanceof Topic known
                         && known.settings().equals(old.settings())
                 ? SqsResult.OK
                 : SqsResult.OUTDATED;
 
-        CompletableFuture<SqsAnswer> sent = deskOf(asked).send(old, queue.batchWrittenBy(asked, "job").array(), client);
+        CompletableFuture<SqsAnswer> sent =
+                deskOf(asked).send(old, queue.batchWrittenBy(asked, "job").array(), client);
         cluster.runFor(ofMillis(500));
         news.deliver();
 
