@@ -158,8 +158,7 @@ class UnheardRevocationTest {
     }
 
     private CompletableFuture<AdminResult> deleteTheTopic() {
-        var deletion = new AdminCommand.DeleteTopic(
-                leader.broker().cluster().catalog().topic("acme.orders").number());
+        var deletion = new AdminCommand.DeleteTopic(Topic.numberOf(partition.id()));
         return cluster.activeController()
                 .broker()
                 .deleteTopics(List.of(deletion), 5000, RequestCancellation.CERTAIN)
