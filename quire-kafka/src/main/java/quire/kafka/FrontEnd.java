@@ -27,7 +27,7 @@ import quire.kafka.api.queue.ShareApis;
 import quire.kafka.auth.AccessPolicy;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.UnadvertisedBrokers;
-import quire.kafka.compat.BrokerRenaming;
+import quire.kafka.compat.BrokerAliases;
 import quire.kafka.compat.LeaderChanges;
 import quire.kafka.net.ApiRoute;
 import quire.kafka.net.ApiRoutes;
@@ -69,16 +69,17 @@ public final class FrontEnd {
 
         var leaderChanges = new LeaderChanges(broker, clock::nanos);
         broker.listen(leaderChanges);
-        var renaming = new BrokerRenaming(
+        loops.getFirst().execute(() -> leaderChanges.keepSampling(loops.getFirst()));
+        Supplier<BrokerAliases> aliases = () -> new BrokerAliases(
                 leaderChanges, address -> tls == null || tls.folder().showsClientsMapped(address));
 
         List<ApiSpec> apis = new ArrayList<>(groupApis);
-        apis.add(ProduceApi.spec(locator, renaming));
+        apis.add(ProduceApi.spec(locator));
         apis.add(fetch.spec());
         if (!groupApis.isEmpty()) {
             apis.addAll(new ShareApis(locator, accounts, fetch.allowance()).specs());
         }
-        apis.add(MetadataApi.spec(locator, topics, renaming));
+        apis.add(MetadataApi.spec(locator, topics, aliases));
         apis.add(TopicPagesApi.spec(locator));
         apis.add(ProducerIdApi.spec(broker));
         apis.addAll(new ClusterApis(locator, quorum).specs());

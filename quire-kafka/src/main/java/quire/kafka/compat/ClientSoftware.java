@@ -20,6 +20,9 @@ public final class ClientSoftware {
     /** Sarama gives it only if it is set to a recent version of Kafka. It is also its default client id. */
     private static final String SARAMA_NAME = "sarama";
 
+    /** How its default client ids begin. */
+    private static final String KAFKA_PYTHON_ID = "kafka-python";
+
     /** The client id of {@code quire bench}, which greets only once. */
     public static final String BENCH_ID = "quire-bench";
 
@@ -124,28 +127,40 @@ public final class ClientSoftware {
                 || isBench(request.clientId());
     }
 
-    /** Whether a Metadata request may be kafkajs's, which needs {@link BrokerRenaming}. That does no harm to a look-alike. */
+    /** Whether a Metadata request may be kafkajs's, which needs {@link BrokerAliases}. A look-alike reaches its leaders by them too. */
     boolean skipsAnsweredBrokers(RequestHeader metadata) {
-        return mayBeKafkajs() && metadata.apiVersion() == KAFKAJS_METADATA && !isSarama(metadata.clientId());
+        return mayBeKafkajs()
+                && metadata.apiVersion() == KAFKAJS_METADATA
+                && !isSarama(metadata.clientId())
+                && !metadata.clientId().startsWith(KAFKA_PYTHON_ID);
     }
 
-    /** Whether the request shows that, if the client is kafkajs, the connection is a producer's. Its consumers have their own. */
-    public boolean showsKafkajsProducer(RequestHeader request, ByteBuffer body) {
-        return mayBeKafkajs()
-                && switch (request.apiKey()) {
-                    case PRODUCE,
-                            INIT_PRODUCER_ID,
-                            ADD_PARTITIONS_TO_TXN,
-                            ADD_OFFSETS_TO_TXN,
-                            TXN_OFFSET_COMMIT,
-                            END_TXN -> true;
-                    // It asks any node before each step of a transaction. The kind of coordinator is the last field.
-                    case FIND_COORDINATOR ->
-                        request.apiVersion() == KAFKAJS_FIND_COORDINATOR
+    /** What the request shows its connection to be for. */
+    public ClientRole roleShownBy(RequestHeader request, ByteBuffer body) {
+        if (!mayBeKafkajs()) {
+            return ClientRole.UNKNOWN;
+        }
+        return switch (request.apiKey()) {
+            case PRODUCE, INIT_PRODUCER_ID, ADD_PARTITIONS_TO_TXN, ADD_OFFSETS_TO_TXN, TXN_OFFSET_COMMIT, END_TXN ->
+                ClientRole.PRODUCER;
+            // It asks any node before each step of a transaction. The kind of coordinator is the last field.
+            case FIND_COORDINATOR ->
+                request.apiVersion() == KAFKAJS_FIND_COORDINATOR
                                 && body.hasRemaining()
-                                && body.get(body.limit() - 1) == CoordinatorType.TRANSACTION.id();
-                    default -> false;
-                };
+                                && body.get(body.limit() - 1) == CoordinatorType.TRANSACTION.id()
+                        ? ClientRole.PRODUCER
+                        : ClientRole.UNKNOWN;
+            case LIST_GROUPS,
+                    DESCRIBE_GROUPS,
+                    DELETE_GROUPS,
+                    CREATE_TOPICS,
+                    CREATE_PARTITIONS,
+                    DELETE_TOPICS,
+                    DELETE_RECORDS,
+                    DESCRIBE_CONFIGS,
+                    ALTER_CONFIGS -> ClientRole.ADMIN;
+            default -> ClientRole.UNKNOWN;
+        };
     }
 
     boolean isBench(String clientId) {

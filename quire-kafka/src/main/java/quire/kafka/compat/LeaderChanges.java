@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import quire.broker.ClusterView;
+import quire.spi.ReadBarrier;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
@@ -13,37 +14,33 @@ import quire.model.metadata.Topology;
 /** When this node last saw each journal go to another leader. The engine's thread writes it, and any thread may ask. */
 public final class LeaderChanges implements ClusterView.Listener {
     private static final long NEVER = Long.MIN_VALUE;
+    private static final int FIRST_EPOCH = 1;
 
-    /** kafkajs is through its retries sooner. */
-    private static final long AFTERMATH_NANOS = TimeUnit.SECONDS.toNanos(20);
-
-    private static final long SAMPLE_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final int SAMPLE_MILLIS = 60_000;
 
     private final ClusterView cluster;
     private final LongSupplier nanos;
     private final long originNanos;
     private volatile Seen seen;
 
-    /** The metadata's version at some times since the origin, taken as clients ask. */
+    /** The metadata's version at some times since the origin. */
     private final NavigableMap<Long, Long> versions = new TreeMap<>();
 
     /** Its times count from the origin. */
     private static final class Seen {
         final Topology topology;
         final long[] changedNanos;
-        final long lastNanos;
-        final boolean isAnyNodeDown;
 
         Seen(Topology topology, long[] changedNanos) {
             this.topology = topology;
             this.changedNanos = changedNanos;
-            lastNanos = Arrays.stream(changedNanos).max().orElse(NEVER);
-            isAnyNodeDown = !topology.nodes().values().stream().allMatch(NodeInfo::isRunning);
         }
 
+        /** Nothing tells when a journal that is met for the first time, as after a start, got its leader. So that counts as now. */
         boolean hasOtherLeader(JournalRow row) {
-            return row.id() < topology.journals().size()
-                    && topology.journal(row.id()).leader() != row.leader();
+            return row.id() < changedNanos.length
+                    ? topology.journal(row.id()).leader() != row.leader()
+                    : row.epoch() > FIRST_EPOCH;
         }
 
         long changedNanos(int journal) {
@@ -57,6 +54,21 @@ public final class LeaderChanges implements ClusterView.Listener {
         this.nanos = nanos;
         originNanos = nanos.getAsLong();
         seen = new Seen(cluster.cluster().topology(), new long[0]);
+        topologyChanged();
+    }
+
+    /** Notes the metadata's version from now on, so that nodes agree on the age of a move though no client has asked them. */
+    public void keepSampling(ReadBarrier.Scheduler scheduler) {
+        sample();
+        scheduler.after(SAMPLE_MILLIS, () -> keepSampling(scheduler));
+    }
+
+    synchronized void sample() {
+        long now = elapsedNanos();
+        versions.put(now, cluster.cluster().version());
+        if (versions.floorKey(now - AliasPlan.LISTED_NANOS) instanceof Long oldestNeeded) {
+            versions.headMap(oldestNeeded).clear();
+        }
     }
 
     @Override
@@ -77,31 +89,13 @@ public final class LeaderChanges implements ClusterView.Listener {
         return last.hasOtherLeader(row) || last.changedNanos(row.id()) >= elapsedNanos() - withinNanos;
     }
 
-    /** A version of the metadata that this node had at least so long ago, or -1 if it knows of none. Every caller gives the same age. */
+    /** A version of the metadata that this node had at least so long ago, or -1 if it knows of none. */
     synchronized long versionBefore(long ageNanos) {
-        long now = elapsedNanos();
-        if (versions.isEmpty() || now - versions.lastKey() >= SAMPLE_NANOS) {
-            versions.put(now, cluster.cluster().version());
-        }
-        var old = versions.floorEntry(now - ageNanos);
-        if (old == null) {
-            return -1;
-        }
-        versions.headMap(old.getKey()).clear();
-        return old.getValue();
+        var old = versions.floorEntry(elapsedNanos() - ageNanos);
+        return old == null ? -1 : old.getValue();
     }
 
-    /** Whether a client may be retrying because of a change, anywhere in the cluster. */
-    boolean areUnderWay() {
-        Seen last = seen;
-        return last.isAnyNodeDown || last.lastNanos >= elapsedNanos() - AFTERMATH_NANOS;
-    }
-
-    long nanosSince(long thenNanos) {
-        return nanos.getAsLong() - thenNanos;
-    }
-
-    private long elapsedNanos() {
-        return nanosSince(originNanos);
+    long elapsedNanos() {
+        return nanos.getAsLong() - originNanos;
     }
 }

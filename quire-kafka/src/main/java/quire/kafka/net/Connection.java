@@ -3,6 +3,7 @@ package quire.kafka.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.kafka.Caller;
+import quire.kafka.compat.ClientRole;
 import quire.kafka.compat.ClientSoftware;
 import quire.kafka.net.share.LoopTime;
 import quire.kafka.net.share.Share;
@@ -65,13 +67,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     final Throttle throttle;
     volatile ClientSoftware software = ClientSoftware.UNGREETED;
 
-    volatile boolean servesKafkajsProducer;
+    volatile ClientRole role = ClientRole.UNKNOWN;
 
     /** For as long as no other request comes. */
     volatile int idleLimitSeconds = Integer.MAX_VALUE;
 
     /** Whether it has written to or read from a journal. */
     boolean wasServed;
+
+    private boolean resetsOnClose;
 
     private final DuplexChannel channel;
     final long openedNanos;
@@ -160,6 +164,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
             LOG.warn("Closing the connection from {} after an unexpected error", client, cause);
         }
         channel.close();
+    }
+
+    /** The kernel does so too if the process is killed. */
+    void resetOnClose() {
+        if (!resetsOnClose && channel.isActive()) {
+            resetsOnClose = true;
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        }
     }
 
     /** Leaves the channel to another protocol, before any of its bytes have been read. */

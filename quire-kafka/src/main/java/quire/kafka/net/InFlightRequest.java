@@ -14,6 +14,7 @@ import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.RequestContext;
+import quire.kafka.compat.ClientRole;
 import quire.kafka.compat.ClientSoftware;
 import quire.kafka.net.share.DiskReadMemory;
 import quire.kafka.net.share.ReplyMemory;
@@ -190,9 +191,14 @@ public final class InFlightRequest {
         return connection.software;
     }
 
-    /** See {@link ClientSoftware#showsKafkajsProducer}. Any thread may call this. */
-    public boolean isFromKafkajsProducer() {
-        return connection.servesKafkajsProducer;
+    /** Any thread may call this. */
+    public ClientRole role() {
+        return connection.role;
+    }
+
+    /** Has its connection end with a reset, rather than in good order. */
+    public void resetOnClose() {
+        connection.resetOnClose();
     }
 
     /** Unless another request comes first. Any thread may call this. */

@@ -11,6 +11,7 @@ import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.compat.ClientRole;
 import quire.kafka.net.share.HugeRequests;
 import quire.kafka.net.share.RequestMemory;
 import quire.kafka.net.share.Share;
@@ -157,8 +158,8 @@ final class RequestReader {
         connection.session.beforeRequest();
         ByteBuffer frame = buffer.frame();
         RequestHeader header = connection.session.sendsBareSasl() ? BARE_SASL : RequestHeader.parse(frame);
-        if (!connection.servesKafkajsProducer && connection.software.showsKafkajsProducer(header, frame)) {
-            connection.servesKafkajsProducer = true;
+        if (connection.role == ClientRole.UNKNOWN) {
+            connection.role = connection.software.roleShownBy(header, frame);
         }
         if (connection.idleLimitSeconds != Integer.MAX_VALUE) {
             connection.idleLimitSeconds = Integer.MAX_VALUE;

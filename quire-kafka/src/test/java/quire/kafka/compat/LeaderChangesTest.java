@@ -16,10 +16,12 @@ class LeaderChangesTest {
             var nanos = new AtomicLong();
             var changes = new LeaderChanges(broker, nanos::get);
             long first = broker.cluster().version();
+            changes.sample();
             assertThat(changes.versionBefore(AGE_NANOS)).isEqualTo(-1);
 
             broker.createTopic("acme.orders", 1);
             nanos.addAndGet(AGE_NANOS);
+            changes.sample();
             assertThat(changes.versionBefore(AGE_NANOS)).isEqualTo(first);
 
             nanos.addAndGet(AGE_NANOS);

@@ -7,7 +7,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import quire.broker.Resends;
 import quire.kafka.api.produce.unsequenced.UnsequencedWrites;
 import quire.kafka.cluster.PartitionLocator;
-import quire.kafka.compat.BrokerRenaming;
+import quire.kafka.compat.BrokerAliases;
 import quire.kafka.compat.RefusalMemory;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.InFlightRequest;
@@ -32,19 +32,16 @@ public final class ProduceApi implements Endpoint {
 
     private final PartitionLocator locator;
     private final ProducerSession session;
-    private final BrokerRenaming renaming;
 
     private ProduceApi(
             PartitionLocator locator,
             Resends.Room room,
-            UnsequencedWrites.Factory unsequenced,
-            BrokerRenaming renaming) {
-        this.renaming = renaming;
+            UnsequencedWrites.Factory unsequenced) {
         this.locator = locator;
         session = new ProducerSession(room, unsequenced, locator);
     }
 
-    public static ApiSpec spec(PartitionLocator locator, BrokerRenaming renaming) {
+    public static ApiSpec spec(PartitionLocator locator) {
         var memory = new RefusalMemory(Runtime.getRuntime().maxMemory() / 32);
         UnsequencedWrites.Factory unsequenced = UnsequencedWrites.start(locator);
         return ApiSpec.perConnection(
@@ -56,8 +53,7 @@ public final class ProduceApi implements Endpoint {
                 (_, caller) -> new ProduceApi(
                         locator.namedBy(caller, AclOperation.WRITE),
                         memory.of(caller.tenant()),
-                        unsequenced,
-                        renaming));
+                        unsequenced));
     }
 
     @Override
@@ -67,7 +63,7 @@ public final class ProduceApi implements Endpoint {
             closed();
         }
         try {
-            prepare(request, body, request.bufferOwner()).start();
+            start(request, prepare(request, body, request.bufferOwner()));
         } catch (ExcessiveRequestException _) {
             prepareBesideLoop(
                     request, ByteBuffer.allocate(body.remaining()).put(body).flip());
@@ -85,9 +81,16 @@ public final class ProduceApi implements Endpoint {
     }
 
     private ProduceCall prepare(InFlightRequest request, ByteBuffer body, Lender owner) {
-        var call = new ProduceCall(request, request.parse(new ProduceRequestData(), body), owner, locator, session);
-        renaming.noteWrite(request, call.client());
-        return call;
+        var data = request.parse(new ProduceRequestData(), body);
+        if (data.topicData().isEmpty()) {
+            BrokerAliases.noteEmptyWrite(request);
+        }
+        return new ProduceCall(request, data, owner, locator, session);
+    }
+
+    private static void start(InFlightRequest request, ProduceCall call) {
+        BrokerAliases.noteWrite(request, call.client());
+        call.start();
     }
 
     /** An honest producer's topics can have names that are too slow to parse on the loop, so they get a second chance. */
@@ -98,7 +101,7 @@ public final class ProduceApi implements Endpoint {
                         (call, failure) -> {
                             request.letOthersStart();
                             if (failure == null) {
-                                call.start();
+                                start(request, call);
                             } else if (failure.getCause() instanceof ExcessiveRequestException excess) {
                                 request.refuse(body, excess);
                             } else {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import quire.kafka.api.admin.TopicAdmin;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.TopicIds;
-import quire.kafka.compat.BrokerRenaming;
+import quire.kafka.compat.BrokerAliases;
 import quire.kafka.compat.FragileClients;
 import quire.kafka.names.TopicNames;
 import quire.kafka.net.Endpoint;
@@ -38,28 +39,27 @@ public final class MetadataApi implements Endpoint {
 
     private final PartitionLocator locator;
     private final TopicAdmin admin;
-    private final BrokerRenaming renaming;
+    private final BrokerAliases aliases;
 
-    private MetadataApi(PartitionLocator locator, TopicAdmin admin, BrokerRenaming renaming) {
+    private MetadataApi(PartitionLocator locator, TopicAdmin admin, BrokerAliases aliases) {
         this.locator = locator;
         this.admin = admin;
-        this.renaming = renaming;
+        this.aliases = aliases;
     }
 
-    public static ApiSpec spec(PartitionLocator locator, TopicAdmin admin, BrokerRenaming renaming) {
+    public static ApiSpec spec(PartitionLocator locator, TopicAdmin admin, Supplier<BrokerAliases> aliases) {
         return ApiSpec.perConnection(
                 ApiKeys.METADATA,
                 NameFields.of("topics.name"),
                 Cost.ofSurvey(MAX_FRAME_BYTES, Cost.Reply.OPEN_ENDED),
                 OnDisconnect.SKIP,
-                (_, caller) -> new MetadataApi(locator.seenBy(caller), admin, renaming));
+                (_, caller) -> new MetadataApi(locator.seenBy(caller), admin, aliases.get()));
     }
 
     @Override
     public void serve(InFlightRequest inFlight, ByteBuffer body) {
         inFlight.handle(body, false, kept -> {
             var request = inFlight.parse(new MetadataRequestData(), kept);
-            renaming.noteMetadataRequest(inFlight);
             boolean all = request.topics() == null
                     || (inFlight.version() == 0 && request.topics().isEmpty());
             return all ? describeAll(inFlight, request) : describe(inFlight, request);
@@ -89,7 +89,7 @@ public final class MetadataApi implements Endpoint {
         CompletableFuture<Boolean> caughtUp = locator.broker().hasJustWoken() ? locator.sync() : locator.syncBriefly();
         return caughtUp.thenComposeAsync(
                 isCurrent -> areKnown(wanted)
-                        ? oncePinned(inFlight, wanted, isCurrent, () -> describeKnown(inFlight, request, wanted))
+                        ? oncePinned(inFlight, wanted, isCurrent, () -> describeKnown(inFlight, request, wanted, isCurrent))
                         : describeForCertain(inFlight, request, wanted),
                 inFlight.context().executor());
     }
@@ -100,12 +100,12 @@ public final class MetadataApi implements Endpoint {
 
     /** A topic that goes meanwhile isn't known to be missing: its name may have been given to a new one. */
     private CompletableFuture<MetadataResponseData> describeKnown(
-            InFlightRequest inFlight, MetadataRequestData request, List<MetadataRequestTopic> wanted) {
+            InFlightRequest inFlight, MetadataRequestData request, List<MetadataRequestTopic> wanted, boolean isCurrent) {
         var verdict = locator.verdictOnLeadersOf(() -> journalsOf(wanted));
         return verdict == null
-                ? reply(inFlight, request, wanted, false)
+                ? reply(inFlight, request, wanted, false, isCurrent)
                 : verdict.thenComposeAsync(
-                        _ -> reply(inFlight, request, wanted, false),
+                        _ -> reply(inFlight, request, wanted, false, false),
                         inFlight.context().executor());
     }
 
@@ -122,7 +122,7 @@ public final class MetadataApi implements Endpoint {
                         inFlight.context().executor())
                 .thenComposeAsync(
                         certain ->
-                                oncePinned(inFlight, wanted, certain, () -> reply(inFlight, request, wanted, certain)),
+                                oncePinned(inFlight, wanted, certain, () -> reply(inFlight, request, wanted, certain, certain)),
                         inFlight.context().executor());
     }
 
@@ -147,8 +147,9 @@ public final class MetadataApi implements Endpoint {
                 .toList();
     }
 
+    /** @param isSettled see {@link BrokerAliases#apply} */
     private CompletableFuture<MetadataResponseData> reply(
-            InFlightRequest inFlight, MetadataRequestData request, List<MetadataRequestTopic> wanted, boolean certain) {
+            InFlightRequest inFlight, MetadataRequestData request, List<MetadataRequestTopic> wanted, boolean certain, boolean isSettled) {
         List<@Nullable Topic> found = new ArrayList<>();
         long partitions = 0;
         for (MetadataRequestTopic each : wanted) {
@@ -169,7 +170,8 @@ public final class MetadataApi implements Endpoint {
             }
         }
         MetadataResponseData response = reply.response();
-        renaming.apply(inFlight, response.brokers(), found, reply.routing());
+        List<Topic> topics = found.stream().flatMap(Stream::ofNullable).toList();
+        reply.showLeadersAs(aliases.apply(inFlight, response.brokers(), topics, reply.routing(), isSettled));
         return WatchedFuture.completedFuture(response);
     }
 

@@ -1,5 +1,6 @@
 package quire.kafka.api.query;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.List;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -57,6 +58,11 @@ final class MetadataReply {
 
     Routing routing() {
         return rows.routing;
+    }
+
+    /** Names these brokers, by partition id, in place of the nodes that lead. */
+    void showLeadersAs(Long2IntMap aliases) {
+        rows.aliases = aliases;
     }
 
     void add(Topic topic) {

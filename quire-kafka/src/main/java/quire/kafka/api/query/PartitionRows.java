@@ -2,6 +2,8 @@ package quire.kafka.api.query;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import java.util.AbstractList;
 import java.util.List;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -22,6 +24,9 @@ import quire.model.metadata.Topology;
 final class PartitionRows {
     private final Broker broker;
     final Routing routing;
+
+    /** By partition id, the brokers that stand for leaders. */
+    Long2IntMap aliases = Long2IntMaps.EMPTY_MAP;
 
     private final Topology topology;
     private final RouteTable routes;
@@ -81,6 +86,9 @@ final class PartitionRows {
             if (shared == null) {
                 shared = describe(route.journal());
                 byJournal.put(route.journal(), shared);
+            }
+            if (!aliases.isEmpty() && shared.leaderId() != JournalRow.NOBODY) {
+                shared.setLeaderId(aliases.getOrDefault(route.partitionId(), topology.journal(route.journal()).leader()));
             }
             return shared.setPartitionIndex(index)
                     .setLeaderEpoch(
