@@ -1,6 +1,8 @@
 # kafkajs dropped a partition from its own retry
 <!-- index: Producers | after a change of leader its producers are shown new brokers, which turns the loss into a repeat -->
 
+The renaming has since given way to [aliases](../../decisions/kafkajs-is-shown-aliases.md).
+
 **How it showed.** One `send` has messages for partition 0 on node A and partition 1 on node B. B confirms, and A fails. Partition 0 is now led by B. The `send` succeeds, and partition 0's messages are nowhere.
 It was found by a tester of real clients. A later review measured 184 of 101,640 messages lost in a rolling restart, and 87 of 113,064 on Kafka.
 

@@ -154,6 +154,18 @@ class BrokerAliasesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A producer that creates no topics sends the very same request",
+            withExceptions = AssertionError.class)
+    void anAdminClientThatHasOnlyAskedAboutATopicGetsNone() {
+        node.broker.setLeader(1, OTHER_NODE);
+
+        client.send(request(WIDE).setAllowAutoTopicCreation(false), 6);
+
+        assertThat(client.receive(MetadataResponseData.class).brokers()).hasSize(2);
+    }
+
+    @Test
     void aPartitionThatIsMovedToAnotherNodeCountsAsAChange() {
         node.broker.setLeader(1, OTHER_NODE);
         Topic topic = create("acme.moved", 1, 0);

@@ -1,0 +1,45 @@
+# kafkajs is shown aliases of new leaders
+<!-- index: Clients, groups and tenants | how a retry is kept from leaving out a partition, with no guess about the connection -->
+
+**The problem.** For the length of a `send`, kafkajs remembers which broker *objects* have answered. Its retry regroups the messages by leader, and skips those objects. So a failed partition is lost if its new leader's object has answered,
+and a stored one is repeated if its object is new. 0.4.0 renamed all brokers on connections that had written, and [that lost messages too](../bugs/producers/the-renaming-undid-itself.md).
+
+Four facts in the library's source decide what can work.
+
+1. It asks for metadata over any open connection, or over a new one. Such a request is the same from a producer, a consumer, an admin client, and some other clients that are set to Kafka 2.0.
+2. It disconnects a broker that is replaced or no longer listed. A login that is under way then fails for good, which ends a consumer.
+3. All ids that are spelt like its bootstrap address become one object, which sends only the last id's partitions, and reports success.
+4. If that object's connection is closed in good order under a request, a random other broker becomes the bootstrap address. After a reset it doesn't.
+
+## The options
+
+| option | verdict |
+|---|---|
+| An id for each journal, for good, at the true address ([patch](kafkajs-is-shown-aliases-ids.patch)) | Built. By fact 3 it lost messages at once: 211 in a run with one move, from four of seven keyed producers |
+| The same, with every host always respelt | Not built. It has no bootstrap trap, but a machine that can't use the spelling would never work, and every admin client would always see aliases |
+| One leader for everything, which forwards | Not built. It is the only one that would also save messages without keys. But by fact 1 consumers and look-alikes get the same answer, so the node would have to relay fetches, look-ups and idempotent and transactional writes. And a producer's first answer can't be told from theirs, so a `send` may span nodes anyway |
+| The renaming, on every connection that isn't a member's ([patch](kafkajs-is-shown-aliases-renaming.patch)) | Built. It repeats whole `send`s, and still depends on the connection |
+| The renaming, with producers remembered by address and client id | Not built. The node that is asked may never have been written to, and a process's consumer has the same address and id |
+| **An alias beside the nodes, only for partitions that have lately changed their node** | Chosen |
+
+## What was chosen
+
+- An alias is a further broker, so no node is replaced, and consumers can be given the same answer (facts 1 and 2). Partitions that stay keep their objects, and aren't repeated.
+- Each alias has a spelling to itself (fact 3). A name of L letters has 2^L − 1, so with few letters journals share an alias, whose rack then changes when one joins.
+- A kafkajs producer's connections end with a reset, also at a kill, so that a shared alias doesn't become the bootstrap address (fact 4).
+- An alias is used for 6 minutes, and listed for 12. If it went at once, the `send`s that wait for it would fail, and their retry would skip the node itself.
+- A node that has just started doesn't know when leaders changed, and so counts every change as recent.
+- A connection that asks for the same aliases for 3 s on end, while no failure is pending, can't reach them. It gets the nodes, with other racks if it has written. So does a producer for which no spelling exists.
+
+While a cluster is half 0.4.0, a refresh gets whichever answer its node gives, so 0.4.0's losses can occur until the last node is upgraded. Nothing is stored or sent between nodes.
+
+## Figures
+
+`KafkajsFaultsTest` runs eight kinds of default producer, each `send` with 12 messages for a topic of 12 partitions, on three nodes. In 12 faults with nodes by address, 0.4.0 lost 44 keyed messages, and the aliases none. The awaited idempotent producer repeated 147 messages, and now 1.
+
+## What it costs
+
+- For 6 minutes after a change, a client has a connection for each changed journal that it uses, instead of for each node. An awaited transaction takes more requests.
+- A consumer restarts its fetchers when the list of brokers changes, which can take one long poll.
+- An admin client that has only asked about named topics [sees the aliases](../../docs/reference/known-issues.md#kafkajss-admin-client-can-be-shown-aliases). It sets `allowAutoTopicCreation` to false, but so do many producers, and no loss outranks a true leader's id.
+- 0.4.0 went on renaming for as long as a connection was older than the change, which covered a long `metadataMaxAge`. Here that would make aliases come and go for every default producer, so it was dropped.
