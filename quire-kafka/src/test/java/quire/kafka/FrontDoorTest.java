@@ -22,6 +22,7 @@ import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -122,7 +123,7 @@ class FrontDoorTest {
     @Test
     void aStandInRedirectsButDoesNotListInAnotherNodesName() throws IOException {
         try (var node = new SecureServer(TRUSTED)) {
-            for (ApiMessage listing : List.of(new ListGroupsRequestData(), new DescribeLogDirsRequestData())) {
+            for (ApiMessage listing : List.of(new ListGroupsRequestData(), new DescribeLogDirsRequestData(), new ListTransactionsRequestData())) {
                 try (RawClient own = loggedIn(node, "operator", OWN_PORT);
                         RawClient misled = loggedIn(node, "operator", OWN_PORT + 1)) {
                     own.call(listing, ApiMessage.class);

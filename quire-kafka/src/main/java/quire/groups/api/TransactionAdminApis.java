@@ -135,6 +135,8 @@ public record TransactionAdminApis(Broker broker) {
 
     private CompletableFuture<ListTransactionsResponseData> list(
             RequestContext context, ListTransactionsRequestData request) {
+        // A client adds up the nodes' answers, so a stand-in's would be there twice.
+        context.requireIntendedNode();
         Predicate<String> isNamed = matcherOf(request.transactionalIdPattern());
         Set<String> states = new HashSet<>(request.stateFilters());
         Set<Long> producerIds = new HashSet<>(request.producerIdFilters());
