@@ -183,7 +183,8 @@ class BrokerAliasesTest {
         node.broker.setLeader(1, OTHER_NODE);
         MetadataResponseBroker before = leaders(WIDE).getLast();
 
-        node.broker.finishMove(node.broker.beginMove(node.broker.cluster().catalog().topic(WIDE), 0, 1));
+        node.broker.finishMove(
+                node.broker.beginMove(node.broker.cluster().catalog().topic(WIDE), 0, 1));
 
         assertThat(leaders(WIDE)).map(MetadataResponseBroker::rack).doesNotContain(before.rack());
     }
@@ -247,7 +248,9 @@ class BrokerAliasesTest {
 
     private static MetadataRequestData request(String... topics) {
         return new MetadataRequestData()
-                .setTopics(Stream.of(topics).map(topic -> new MetadataRequestTopic().setName(topic)).toList());
+                .setTopics(Stream.of(topics)
+                        .map(topic -> new MetadataRequestTopic().setName(topic))
+                        .toList());
     }
 
     private MetadataResponseData ask(String... topics) {

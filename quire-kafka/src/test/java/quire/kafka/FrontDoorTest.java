@@ -123,7 +123,8 @@ class FrontDoorTest {
     @Test
     void aStandInRedirectsButDoesNotListInAnotherNodesName() throws IOException {
         try (var node = new SecureServer(TRUSTED)) {
-            for (ApiMessage listing : List.of(new ListGroupsRequestData(), new DescribeLogDirsRequestData(), new ListTransactionsRequestData())) {
+            for (ApiMessage listing : List.of(
+                    new ListGroupsRequestData(), new DescribeLogDirsRequestData(), new ListTransactionsRequestData())) {
                 try (RawClient own = loggedIn(node, "operator", OWN_PORT);
                         RawClient misled = loggedIn(node, "operator", OWN_PORT + 1)) {
                     own.call(listing, ApiMessage.class);

@@ -74,6 +74,21 @@ class OverlappingWriteTest {
     }
 
     @Test
+    void soDoesOneThatHasTheMemoryForOnlyOneOfItsRequestsAtATime() {
+        String large = "x".repeat(900_000);
+        oldLeader.broker.holdAppends(true);
+        var sent = CompletableFuture.runAsync(() -> send(toOld, large, large));
+        await(
+                "the first waits, and the second for memory",
+                () -> oldLeader.broker.heldAppends() == 1 && oldLeader.stats().bytesIn() > large.length() + 1000);
+
+        handOverOnceHeld(1);
+
+        assertThat(offsets(toOld, 2)).containsExactly(0L, 1L);
+        sent.join();
+    }
+
+    @Test
     void aProducerThatAwaitsEachAnswerIsRefusedAtOnce() {
         oldLeader.broker.setLeader(0, OTHER_NODE);
 

@@ -19,15 +19,27 @@ import quire.spi.NodeService;
 import quire.spi.PeerCalls;
 import quire.spi.PeerCalls.Patience;
 
-/** Carries the front end's questions to other nodes, and theirs to it. The front end bounds how many are open. */
+/** Carries the front end's questions to other nodes, and theirs to it. The front end bounds how many are open. A link drops what
+ * it has no room for, so large questions wait here until those before them have arrived. */
 public final class FrontEndCalls implements NodeService {
     private static final int SILENCE_MILLIS = 3000;
     private static final int ENQUIRY_MILLIS = 500;
     private static final int REMEMBERED_QUESTIONS = 1024;
 
+    /** Of questions that aren't known to have reached one node. One more may go, and even a link that is still dialling holds them all. */
+    private static final int WINDOW_BYTES = 2 << 20;
+
+    /** A smaller question doesn't wait, since it may be one that the others' answers wait for. */
+    private static final int SMALL_BYTES = 256;
+
+    /** The arrival of a larger one is confirmed at once. */
+    private static final int LARGE_BYTES = 64 << 10;
+
     private record Asked(int by, long id) {}
 
     private final Map<Long, Wait> waits = new HashMap<>();
+
+    private final Map<Integer, Window> windows = new HashMap<>();
 
     /** Other nodes' questions, until their answers have had time to leave. */
     private final Map<Asked, CompletableFuture<Void>> inHand = new HashMap<>();
@@ -56,43 +68,97 @@ public final class FrontEndCalls implements NodeService {
         var patience = timeoutMillis > SILENCE_MILLIS
                 ? Patience.repeating(timeoutMillis, ENQUIRY_MILLIS)
                 : Patience.once(SILENCE_MILLIS);
-        var wait = new Wait(node, answer);
-        long id = messenger.calls().open(Answer.class, patience, wait).id();
-        waits.put(id, wait);
-        var _ = answer.thenRunAsync(() -> waits.remove(id), engine);
-        messenger.send(node, new Question(id, metadataVersion.getAsLong(), question));
+        new Wait(node, question, patience, answer).begin();
+    }
+
+    private static final class Window {
+        final SequencedSet<Wait> unsent = new LinkedHashSet<>();
+        long sentBytes;
+
+        void sendWhatFits() {
+            while (sentBytes < WINDOW_BYTES && !unsent.isEmpty()) {
+                unsent.removeFirst().send();
+            }
+        }
     }
 
     private final class Wait implements PeerCalls.Caller<Answer> {
         private final int node;
+        private final Window window;
+        private final PeerCalls.Call call;
+        private final Question question;
         private final CompletableFuture<Optional<byte[]>> answer;
-        int silentMillis;
+        private int bytesInWindow;
+        private int silentMillis;
 
-        Wait(int node, CompletableFuture<Optional<byte[]>> answer) {
+        Wait(int node, byte[] body, Patience patience, CompletableFuture<Optional<byte[]>> answer) {
             this.node = node;
             this.answer = answer;
+            window = windows.computeIfAbsent(node, _ -> new Window());
+            call = messenger.calls().open(Answer.class, patience, this);
+            question = new Question(call.id(), metadataVersion.getAsLong(), body);
+        }
+
+        void begin() {
+            waits.put(call.id(), this);
+            if (question.body().length <= SMALL_BYTES) {
+                messenger.send(node, question);
+            } else {
+                window.unsent.add(this);
+                window.sendWhatFits();
+            }
+        }
+
+        void send() {
+            bytesInWindow = question.body().length;
+            window.sentBytes += bytesInWindow;
+            messenger.send(node, question);
+        }
+
+        void onProgress() {
+            silentMillis = 0;
+            leaveWindow();
         }
 
         @Override
         public void onReply(PeerCalls.Call call, int from, Answer reply) {
-            call.end();
-            answer.complete(reply.declined() ? Optional.empty() : Optional.of(reply.body()));
+            end(reply.declined() ? Optional.empty() : Optional.of(reply.body()));
         }
 
         @Override
         public void onRepeat(PeerCalls.Call call) {
+            if (window.unsent.contains(this)) {
+                return;
+            }
             silentMillis = messenger.isLinkFull(node) ? 0 : silentMillis + ENQUIRY_MILLIS;
             if (silentMillis < SILENCE_MILLIS) {
                 messenger.send(node, new Progress(call.id(), false));
-            } else {
-                call.end();
-                onDeadline();
+                return;
             }
+            // Or each would find out by itself that the node is out of reach.
+            while (bytesInWindow > 0 && !window.unsent.isEmpty()) {
+                window.unsent.removeLast().onDeadline();
+            }
+            onDeadline();
         }
 
         @Override
         public void onDeadline() {
-            answer.complete(Optional.empty());
+            end(Optional.empty());
+        }
+
+        private void end(Optional<byte[]> result) {
+            call.end();
+            waits.remove(call.id());
+            window.unsent.remove(this);
+            leaveWindow();
+            answer.complete(result);
+        }
+
+        private void leaveWindow() {
+            window.sentBytes -= bytesInWindow;
+            bytesInWindow = 0;
+            window.sendWhatFits();
         }
     }
 
@@ -103,7 +169,7 @@ public final class FrontEndCalls implements NodeService {
             if (!progress.isAnswer() && inHand.containsKey(new Asked(from.node(), progress.id()))) {
                 messenger.send(from.node(), new Progress(progress.id(), true));
             } else if (progress.isAnswer() && waits.get(progress.id()) instanceof Wait wait) {
-                wait.silentMillis = 0;
+                wait.onProgress();
             }
         });
     }
@@ -129,6 +195,9 @@ public final class FrontEndCalls implements NodeService {
         if (frontEnd == null || metadataVersion.getAsLong() < question.version()) {
             messenger.send(asker, declined);
             return;
+        }
+        if (question.body().length > LARGE_BYTES) {
+            messenger.send(asker, new Progress(question.id(), true));
         }
         var sent = frontEnd.apply(in)
                 .handle((body, failure) -> failure == null ? new Answer(question.id(), false, body) : declined)

@@ -69,7 +69,8 @@ final class AliasPlan {
         for (Topic topic : topics) {
             IntStream.range(0, topic.partitionCount()).forEach(index -> place(topic, index));
         }
-        // Of all journals, or each further topic that the client asks about could have it replace a broker under a send.
+        // Of all journals, or each further topic that the client asks about could have it replace a broker under a
+        // send.
         for (JournalRow row : routing.topology().journals()) {
             if (changes.hasChanged(row, LISTED_NANOS) && isShown(row) && marks.containsKey(aliasOf(row))) {
                 mark(aliasOf(row), ~row.id(), row.epoch());

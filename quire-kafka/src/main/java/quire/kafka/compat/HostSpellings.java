@@ -15,7 +15,8 @@ final class HostSpellings {
         if (NetUtil.isValidIpV4Address(host)) {
             return mayMap ? MOST : 0;
         }
-        long letters = host.chars().filter(each -> inOtherCase((char) each) != each).count();
+        long letters =
+                host.chars().filter(each -> inOtherCase((char) each) != each).count();
         return letters >= Integer.bitCount(MOST) ? MOST : (1 << letters) - 1;
     }
 

@@ -1,15 +1,12 @@
 package quire.kafka.compat;
 
-import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import quire.broker.ClusterView;
-import quire.spi.ReadBarrier;
 import quire.model.metadata.JournalRow;
-import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
+import quire.spi.ReadBarrier;
 
 /** When this node last saw each journal go to another leader. The engine's thread writes it, and any thread may ask. */
 public final class LeaderChanges implements ClusterView.Listener {

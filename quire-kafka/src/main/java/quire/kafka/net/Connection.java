@@ -195,6 +195,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return progress == Progress.NEEDS_BYTES && channel.config().isAutoRead();
     }
 
+    /** Whether any bytes of a request that hasn't started have been read. */
+    boolean hasUnstartedBytes() {
+        return buffer.size() > 0;
+    }
+
     boolean hasAnsweredAll() {
         return responses.isEmpty();
     }

@@ -30,6 +30,11 @@ public final class RequestBacklog {
         return wait.done;
     }
 
+    /** For the loop's thread. Whether a request has begun to arrive behind those that have started. */
+    public boolean hasUnstarted() {
+        return connection.hasUnstartedBytes();
+    }
+
     /**
      * For the loop's thread. The last request waits for other nodes' backlogs, which may be waiting for this one. Its client knew
      * the new leaders when it sent that request, so neither it nor any behind it is one that they wait for.

@@ -69,7 +69,8 @@ class AliasPlanTest {
 
         give(2);
 
-        assertThat(plan("n2", changes).addAliases().values().toIntArray()).containsExactly(before.nodeId(), before.nodeId());
+        assertThat(plan("n2", changes).addAliases().values().toIntArray())
+                .containsExactly(before.nodeId(), before.nodeId());
         assertThat(brokers).map(MetadataResponseBroker::host).containsExactly("n2", "N2");
         assertThat(brokers.find(before.nodeId()).rack()).isNotEqualTo(before.rack());
     }
@@ -83,7 +84,10 @@ class AliasPlanTest {
         assertThat(plan.addAliases()).isEmpty();
         plan.markNodes(true);
 
-        assertThat(brokers).singleElement().extracting(MetadataResponseBroker::rack).isNotNull();
+        assertThat(brokers)
+                .singleElement()
+                .extracting(MetadataResponseBroker::rack)
+                .isNotNull();
     }
 
     @ParameterizedTest
@@ -103,7 +107,8 @@ class AliasPlanTest {
 
     private AliasPlan plan(String host, LeaderChanges seen) {
         brokers = new MetadataResponseBrokerCollection();
-        brokers.add(new MetadataResponseBroker().setNodeId(OTHER_NODE).setHost(host).setPort(9092));
+        brokers.add(
+                new MetadataResponseBroker().setNodeId(OTHER_NODE).setHost(host).setPort(9092));
         return new AliasPlan(brokers, List.of(topic), broker.cluster().routing(), seen, _ -> true);
     }
 }

@@ -4,9 +4,11 @@ import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quire.model.codec.ByteWriter;
@@ -88,6 +90,43 @@ class FrontEndCallTest extends OneJournalStory {
         cluster.runFor(ofSeconds(4));
 
         assertThat(answer).isCompletedWithValue(Optional.empty());
+    }
+
+    /** A real link drops what is over 4 MiB while it dials, and over 32 MiB afterwards. */
+    @Test
+    void largeQuestionsTakeTheLinkAFewAtATimeThoughNoneIsAnsweredYet() {
+        var taken = new AtomicInteger();
+        var slow = new CompletableFuture<byte[]>();
+        b.broker().answerWith(KIND, _ -> {
+            taken.incrementAndGet();
+            return slow;
+        });
+        var questions = cluster.network().hold(sent -> sent.message() instanceof FrontEndMessage.Question);
+        var answers = askPatientlyAtLength(40);
+
+        cluster.runFor(ofSeconds(1));
+        assertThat(questions.size()).isBetween(1, 4);
+        questions.deliver();
+        cluster.runUntil(() -> taken.get() == answers.size(), ofSeconds(2));
+        slow.complete(QUESTION);
+
+        assertThat(answers).allMatch(answer -> cluster.await(answer).isPresent());
+    }
+
+    @Test
+    void thoseThatWaitForTheLinkAreGivenUpWithOneThatWasLost() {
+        cluster.network().hold(sent -> sent.message() instanceof FrontEndMessage.Question);
+        var answers = askPatientlyAtLength(40);
+
+        cluster.runFor(ofSeconds(4));
+
+        assertThat(answers).allSatisfy(answer -> assertThat(answer).isCompletedWithValue(Optional.empty()));
+    }
+
+    private List<CompletableFuture<Optional<byte[]>>> askPatientlyAtLength(int questions) {
+        return Stream.generate(() -> askPatiently(new byte[1_000_000]))
+                .limit(questions)
+                .toList();
     }
 
     private CompletableFuture<Optional<byte[]>> askPatiently(byte[] body) {

@@ -64,7 +64,10 @@ class KafkajsFaultsTest {
     private record Tally(int confirmed, int lost, int repeated, int failedSends) {
         Tally plus(Tally other) {
             return new Tally(
-                    confirmed + other.confirmed, lost + other.lost, repeated + other.repeated, failedSends + other.failedSends);
+                    confirmed + other.confirmed,
+                    lost + other.lost,
+                    repeated + other.repeated,
+                    failedSends + other.failedSends);
         }
     }
 
@@ -88,7 +91,9 @@ class KafkajsFaultsTest {
     void noConfirmedMessageWithAKeyIsLost(Setup setup) throws Exception {
         String bootstrap = start(setup);
         try (Admin admin = Admin.create(settings())) {
-            admin.createTopics(List.of(new NewTopic(TOPIC, PARTITIONS, (short) 3))).all().get();
+            admin.createTopics(List.of(new NewTopic(TOPIC, PARTITIONS, (short) 3)))
+                    .all()
+                    .get();
         }
         Process clients = startClients(bootstrap);
         awaitSends();
@@ -124,7 +129,9 @@ class KafkajsFaultsTest {
         }
         security = new ClusterSecurity(cluster);
         int port = cluster.sparePort();
-        cluster.set("front.door", "localhost:" + port).set("front.door.proxies", DOOR_SOURCE).start();
+        cluster.set("front.door", "localhost:" + port)
+                .set("front.door.proxies", DOOR_SOURCE)
+                .start();
         Path dir = Files.createDirectory(cluster.directory().resolve("door"));
         List<String> door = Distribution.command(List.of(
                 "door",
@@ -134,14 +141,18 @@ class KafkajsFaultsTest {
                 "--source=" + DOOR_SOURCE,
                 "--client-config=" + cluster.directory().resolve("operator.properties"),
                 "--bootstrap=" + cluster.bootstrap()));
-        started.add(Processes.start(
-                new ProcessBuilder(door).redirectErrorStream(true).redirectOutput(dir.resolve("log").toFile())));
+        started.add(Processes.start(new ProcessBuilder(door)
+                .redirectErrorStream(true)
+                .redirectOutput(dir.resolve("log").toFile())));
         Await.until("the door runs", PATIENCE, () -> Files.exists(dir.resolve("front-door.json")));
-        return IntStream.rangeClosed(1, 3).mapToObj(id -> "localhost:" + (port + id)).collect(Collectors.joining(","));
+        return IntStream.rangeClosed(1, 3)
+                .mapToObj(id -> "localhost:" + (port + id))
+                .collect(Collectors.joining(","));
     }
 
     private Process startClients(String bootstrap) {
-        Path script = Distribution.checkout().resolve("quire-system-tests/src/test/resources/clients/every-kind-of-send.js");
+        Path script =
+                Distribution.checkout().resolve("quire-system-tests/src/test/resources/clients/every-kind-of-send.js");
         var command = new ArrayList<>(List.of("node", script.toString(), TOPIC, "" + SEED, bootstrap));
         if (security != null) {
             ClientLogin login = security.operator;
@@ -163,8 +174,12 @@ class KafkajsFaultsTest {
         awaitSends();
         cluster.startStopped();
         cluster.awaitReady();
-        Await.until("every node leads again", PATIENCE, () -> mover(node).journals().stream()
-                .allMatch(journal -> journal.inSync().size() == 3 && journal.leader() == journal.replicas().getFirst()));
+        Await.until(
+                "every node leads again",
+                PATIENCE,
+                () -> mover(node).journals().stream()
+                        .allMatch(journal -> journal.inSync().size() == 3
+                                && journal.leader() == journal.replicas().getFirst()));
         awaitSends();
     }
 
@@ -186,7 +201,10 @@ class KafkajsFaultsTest {
     }
 
     private long awaitedSends() throws IOException {
-        return Files.readString(outcomes).lines().filter(line -> line.startsWith("confirmed awaited/")).count();
+        return Files.readString(outcomes)
+                .lines()
+                .filter(line -> line.startsWith("confirmed awaited/"))
+                .count();
     }
 
     private Map<String, Object> settings() {
@@ -198,15 +216,16 @@ class KafkajsFaultsTest {
         Map<String, Object> settings = settings();
         settings.put("isolation.level", "read_committed");
         Map<String, Integer> copies = new HashMap<>();
-        List<TopicPartition> partitions =
-                IntStream.range(0, PARTITIONS).mapToObj(index -> new TopicPartition(TOPIC, index)).toList();
+        List<TopicPartition> partitions = IntStream.range(0, PARTITIONS)
+                .mapToObj(index -> new TopicPartition(TOPIC, index))
+                .toList();
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
                 Admin admin = Admin.create(settings())) {
             consumer.assign(partitions);
             consumer.seekToBeginning(partitions);
             // Unlike the consumer's, these lie beyond any transaction that is still open.
-            var ends = admin.listOffsets(partitions.stream()
-                            .collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest())))
+            var ends = admin.listOffsets(
+                            partitions.stream().collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest())))
                     .all()
                     .toCompletionStage()
                     .toCompletableFuture()
@@ -217,7 +236,9 @@ class KafkajsFaultsTest {
                         records = consumer.poll(Duration.ofMillis(500))) {
                     records.forEach(record -> copies.merge(record.value(), 1, Integer::sum));
                 }
-                return partitions.stream().allMatch(each -> consumer.position(each) >= ends.get(each).offset());
+                return partitions.stream()
+                        .allMatch(each ->
+                                consumer.position(each) >= ends.get(each).offset());
             });
         }
         return copies;

@@ -33,10 +33,7 @@ public final class ProduceApi implements Endpoint {
     private final PartitionLocator locator;
     private final ProducerSession session;
 
-    private ProduceApi(
-            PartitionLocator locator,
-            Resends.Room room,
-            UnsequencedWrites.Factory unsequenced) {
+    private ProduceApi(PartitionLocator locator, Resends.Room room, UnsequencedWrites.Factory unsequenced) {
         this.locator = locator;
         session = new ProducerSession(room, unsequenced, locator);
     }
@@ -51,9 +48,7 @@ public final class ProduceApi implements Endpoint {
                 Cost.of(MAX_FRAME_BYTES, Cost.Reply.LIKE_REQUEST).pipelined(MAX_UNANSWERED),
                 OnDisconnect.CARRY_OUT,
                 (_, caller) -> new ProduceApi(
-                        locator.namedBy(caller, AclOperation.WRITE),
-                        memory.of(caller.tenant()),
-                        unsequenced));
+                        locator.namedBy(caller, AclOperation.WRITE), memory.of(caller.tenant()), unsequenced));
     }
 
     @Override
@@ -88,7 +83,8 @@ public final class ProduceApi implements Endpoint {
         return new ProduceCall(request, data, owner, locator, session);
     }
 
-    private static void start(InFlightRequest request, ProduceCall call) {
+    private void start(InFlightRequest request, ProduceCall call) {
+        session.noteConnectionOf(request);
         BrokerAliases.noteWrite(request, call.client());
         call.start();
     }

@@ -89,7 +89,8 @@ public final class MetadataApi implements Endpoint {
         CompletableFuture<Boolean> caughtUp = locator.broker().hasJustWoken() ? locator.sync() : locator.syncBriefly();
         return caughtUp.thenComposeAsync(
                 isCurrent -> areKnown(wanted)
-                        ? oncePinned(inFlight, wanted, isCurrent, () -> describeKnown(inFlight, request, wanted, isCurrent))
+                        ? oncePinned(
+                                inFlight, wanted, isCurrent, () -> describeKnown(inFlight, request, wanted, isCurrent))
                         : describeForCertain(inFlight, request, wanted),
                 inFlight.context().executor());
     }
@@ -100,7 +101,10 @@ public final class MetadataApi implements Endpoint {
 
     /** A topic that goes meanwhile isn't known to be missing: its name may have been given to a new one. */
     private CompletableFuture<MetadataResponseData> describeKnown(
-            InFlightRequest inFlight, MetadataRequestData request, List<MetadataRequestTopic> wanted, boolean isCurrent) {
+            InFlightRequest inFlight,
+            MetadataRequestData request,
+            List<MetadataRequestTopic> wanted,
+            boolean isCurrent) {
         var verdict = locator.verdictOnLeadersOf(() -> journalsOf(wanted));
         return verdict == null
                 ? reply(inFlight, request, wanted, false, isCurrent)
@@ -121,8 +125,8 @@ public final class MetadataApi implements Endpoint {
                                 : WatchedFuture.completedFuture(synced),
                         inFlight.context().executor())
                 .thenComposeAsync(
-                        certain ->
-                                oncePinned(inFlight, wanted, certain, () -> reply(inFlight, request, wanted, certain, certain)),
+                        certain -> oncePinned(
+                                inFlight, wanted, certain, () -> reply(inFlight, request, wanted, certain, certain)),
                         inFlight.context().executor());
     }
 
@@ -149,7 +153,11 @@ public final class MetadataApi implements Endpoint {
 
     /** @param isSettled see {@link BrokerAliases#apply} */
     private CompletableFuture<MetadataResponseData> reply(
-            InFlightRequest inFlight, MetadataRequestData request, List<MetadataRequestTopic> wanted, boolean certain, boolean isSettled) {
+            InFlightRequest inFlight,
+            MetadataRequestData request,
+            List<MetadataRequestTopic> wanted,
+            boolean certain,
+            boolean isSettled) {
         List<@Nullable Topic> found = new ArrayList<>();
         long partitions = 0;
         for (MetadataRequestTopic each : wanted) {

@@ -88,7 +88,8 @@ final class PartitionRows {
                 byJournal.put(route.journal(), shared);
             }
             if (!aliases.isEmpty() && shared.leaderId() != JournalRow.NOBODY) {
-                shared.setLeaderId(aliases.getOrDefault(route.partitionId(), topology.journal(route.journal()).leader()));
+                shared.setLeaderId(aliases.getOrDefault(
+                        route.partitionId(), topology.journal(route.journal()).leader()));
             }
             return shared.setPartitionIndex(index)
                     .setLeaderEpoch(
