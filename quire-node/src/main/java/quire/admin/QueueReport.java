@@ -16,6 +16,7 @@ import quire.http.ApiException;
  * One share group's queues, or one SQS queue, whose topic's name is in place of a group's.
  *
  * @param mostToRedrive see {@link LetterBacklog}. Null unless it was asked for and is known.
+ * @param counted false if it has started on no topic. Jobs may wait for it all the same, so its counts of 0 are only lower bounds.
  */
 public record QueueReport(
         String group,
@@ -23,12 +24,13 @@ public record QueueReport(
         QueueReport.Counts total,
         List<QueueReport.OfPartition> partitions,
         @Nullable Long mostToRedrive,
-        boolean sqs) {
+        boolean sqs,
+        boolean counted) {
 
     /**
      * @param dead all the dead letters so far, redriven or not
      * @param unexamined those of the waiting messages that may turn out to be delayed
-     * @param oldestSeconds the age of the oldest unfinished message, by its timestamp; -1 if there is none
+     * @param oldestSeconds the age of the oldest unfinished message that isn't delayed, by its timestamp or its arrival; -1 if there is none
      */
     public record Counts(
             long waiting,
@@ -79,12 +81,13 @@ public record QueueReport(
                 "; `quire queue list` shows those that exist");
     }
 
-    /** The share group of that name, or else the SQS queue. */
+    /** The share group of that name, or else the SQS queue. A group that reads nothing hides no such queue. */
     public static QueueReport fetchAny(Admin admin, ClientFactory clients, String name) throws InterruptedException {
         RuntimeException refusal = noSuchGroup(name);
+        List<QueueReport> groups = List.of();
         try {
-            List<QueueReport> groups = fetch(admin, clients, List.of(name));
-            if (!groups.isEmpty()) {
+            groups = fetch(admin, clients, List.of(name));
+            if (!groups.isEmpty() && groups.getFirst().counted()) {
                 return groups.getFirst();
             }
         } catch (GroupAuthorizationException e) {
@@ -95,7 +98,10 @@ public record QueueReport(
                 return ofSqs(name, status);
             }
         }
-        throw refusal;
+        if (groups.isEmpty()) {
+            throw refusal;
+        }
+        return groups.getFirst();
     }
 
     public static List<QueueReport> fetchSqs(Admin admin, ClientFactory clients, String prefix)
@@ -112,11 +118,13 @@ public record QueueReport(
 
     private static QueueReport ofSqs(String name, QueueStatus status) {
         QueueReport report = of(name, 0, Map.of(new TopicPartition(name, 0), status));
-        return new QueueReport(name, 0, report.total, report.partitions, null, true);
+        return new QueueReport(name, 0, report.total, report.partitions, null, true, true);
     }
 
     public QueueReport withLetterBacklog(Admin admin) throws InterruptedException {
-        return sqs ? this : new QueueReport(group, workers, total, partitions, LetterBacklog.of(admin, group), false);
+        return sqs
+                ? this
+                : new QueueReport(group, workers, total, partitions, LetterBacklog.of(admin, group), false, counted);
     }
 
     /** It leaves out those that don't exist. */
@@ -137,6 +145,7 @@ public record QueueReport(
         List<OfPartition> partitions = new ArrayList<>();
         queues.forEach((name, status) -> partitions.add(new OfPartition(
                 name.topic(), name.partition(), status.startOffset(), Counts.of(List.of(status)), status.problem())));
-        return new QueueReport(group, workers, Counts.of(List.copyOf(queues.values())), partitions, null, false);
+        return new QueueReport(
+                group, workers, Counts.of(List.copyOf(queues.values())), partitions, null, false, !queues.isEmpty());
     }
 }

@@ -203,6 +203,11 @@ final class QueueWorkload implements Workload {
         public void charge(String tenant, long readBytes, long writtenBytes) {}
 
         @Override
+        public int readDebtMillis(String tenant) {
+            return debtMillis(tenant);
+        }
+
+        @Override
         public int debtMillis(String tenant) {
             return 0;
         }

@@ -16,6 +16,7 @@ import quire.feature.queues.state.QueueState;
 import quire.model.Headroom;
 import quire.model.Ticks;
 import quire.model.WatchedFuture;
+import quire.model.entry.BatchBytes;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 import quire.spi.PieceView;
@@ -192,6 +193,13 @@ final class ActiveQueue {
         return deliveries.settings().readsCommitted()
                 ? led.node.context.partitions().stableOffset(route)
                 : piece.nextOffset();
+    }
+
+    /** Without the batches that begin at a {@link #visibleEnd} or later, which may belong to an open transaction. */
+    static List<BatchBytes> before(long visibleEnd, List<BatchBytes> batches) {
+        return batches.stream()
+                .takeWhile(batch -> batch.baseOffset() < visibleEnd)
+                .toList();
     }
 
     static int bytesPerOffset(PieceView piece) {

@@ -37,7 +37,11 @@ final class DelayReader {
     private final QueueNode node;
     private final DelaySweep sweep;
     private final List<Waiter> waiters = new ArrayList<>(0);
+    private @Nullable DelayCensus census;
     private boolean isCounting;
+    /** Where the partition ended when it was last asked to count. */
+    private long countEnd;
+
     private boolean isReading;
 
     /** Whether a stretch that is due was last left out, for want of the bucket. */
@@ -65,6 +69,7 @@ final class DelayReader {
     /** Reads on until it can tell no more, with or without workers. The result completes then, or when the patience ends. */
     CompletableFuture<Void> count(long patienceMillis) {
         isCounting = true;
+        countEnd = queue.refresh() instanceof PieceView piece ? piece.nextOffset() : 0;
         var waiter = new Waiter(queue.led.nowMillis() + patienceMillis, new WatchedFuture<>());
         waiters.add(waiter);
         queue.stir();
@@ -120,11 +125,45 @@ final class DelayReader {
         if (hasRoom && !isReading && queue.deliveries.needsSweeps()) {
             read(piece);
         }
+        if (isCounting && !hasRoom && !isReading) {
+            takeCensus(piece);
+        }
         boolean readsSoon = (hasRoom && isResting && problem.isEmpty()) || (keepsSomeBack && queue.awaitsBucket());
         if (isCounting && !isReading && !readsSoon) {
             endCount();
         } else if (!waiters.isEmpty()) {
             answerWaiters(queue.led.nowMillis());
+        }
+    }
+
+    /** Null until an SQS queue has been counted while no sweep had room. */
+    @Nullable
+    DelayCensus census() {
+        return census;
+    }
+
+    /** It reads nothing while its tenant is over its quota, which is for the workers. */
+    private void takeCensus(PieceView piece) {
+        if (queue.sqs != null
+                && queue.hasWorkers()
+                && queue.deliveries.needsSweeps()
+                && node.host instanceof QueueHost host
+                && node.sqsHost instanceof SqsHost parser
+                && host.readDebtMillis(queue.tenant) == 0
+                && node.catalog().topicOfPartition(queue.route.partitionId()) instanceof Topic topic) {
+            DelayCensus taker = Objects.requireNonNullElseGet(census, () -> new DelayCensus(queue));
+            census = taker;
+            long end = Math.min(countEnd, queue.visibleEnd(piece));
+            if (taker.readEnd(piece, host.wallMillis()) < end) {
+                isReading = true;
+                node.sweeps.add(
+                        queue.tenant,
+                        () -> taker.readOn(end, topic, host, parser).whenComplete((_, failure) -> {
+                            isReading = false;
+                            countEnd = failure == null ? countEnd : 0;
+                            queue.stir();
+                        }));
+            }
         }
     }
 
@@ -169,8 +208,7 @@ final class DelayReader {
     }
 
     private Timestamps timestampsOf(QueueHost host, List<BatchBytes> batches, long from, long end) {
-        List<BatchBytes> visible =
-                batches.stream().takeWhile(batch -> batch.baseOffset() < end).toList();
+        List<BatchBytes> visible = ActiveQueue.before(end, batches);
         Timestamps timestamps = queue.sqs == null
                 ? host.timestampsOf(queue.tenant, queue.route.partitionId(), visible, from)
                 : Objects.requireNonNull(node.sqsHost).dueTimesOf(queue.tenant, visible, from);
@@ -199,7 +237,7 @@ final class DelayReader {
         // reads ahead.
         long paidLater = queue.hasWorkers() ? ReadCost.shareOf(batches, admitted) : 0;
         host.charge(queue.tenant, ReadCost.of(batches) - paidLater, 0);
-        restsUntilMillis = nowMillis + Math.max(restMillis, host.debtMillis(queue.tenant));
+        restsUntilMillis = nowMillis + Math.max(restMillis, host.readDebtMillis(queue.tenant));
         queue.stir();
     }
 }

@@ -56,7 +56,8 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
         }
         return switch (order.verb()) {
             case DESCRIBE -> describe(route);
-            case DESCRIBE_WITH_AGE -> describe(route).thenCompose(status -> withAge(topic, route, status));
+            case DESCRIBE_WITH_AGE ->
+                describe(route).thenCompose(status -> new QueueDescriber(led, group, route).withAge(topic, status));
             case START -> start(route, order.argument(), false);
             case START_AT_TIME -> startAtTime(topic, route, order.argument());
             case RESET -> start(route, order.argument(), true);
@@ -80,16 +81,6 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
         CompletableFuture<QueueResult> saved = new WatchedFuture<>();
         queue.writer.awaitCommit(saved);
         return saved.thenApply(result -> QueueStatus.bare(route.partitionId(), result));
-    }
-
-    private CompletableFuture<QueueStatus> withAge(Topic topic, Route route, QueueStatus status) {
-        if (status.unfinished() == 0) {
-            return completedFuture(status);
-        }
-        return findTimestamp(topic, route, status.startOffset(), 0)
-                .thenApply(found -> found.map(batch -> status.withOldest(batch.maxTimestamp()))
-                        .orElse(status))
-                .exceptionally(_ -> status);
     }
 
     private CompletableFuture<QueueStatus> startAtTime(Topic topic, Route route, long timestamp) {

@@ -11,6 +11,7 @@ import quire.feature.queues.delivery.QueueSettings;
 import quire.feature.queues.delivery.Visibility;
 import quire.feature.queues.state.QueueState;
 import quire.feature.queues.state.Stretch;
+import quire.model.entry.BatchInfo;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
 import quire.spi.PieceView;
@@ -39,11 +40,16 @@ record QueueDescriber(LedQueues led, String group, Route route) {
         // Any update would tell compaction that the queue has a worker again.
         if (unexamined(queue, piece) == 0
                 || state.isUnattended()
-                || DelayReader.roomForCounting(led.budget, Topic.tenantOf(group), queue) <= 0) {
+                || (DelayReader.roomForCounting(led.budget, Topic.tenantOf(group), queue) <= 0 && !isSqsInUse())) {
             return completedFuture(statusOf(state, queue, piece));
         }
         ActiveQueue reader = led.activate(route, state);
         return reader.delayReader().count(patienceMillis).thenApply(_ -> statusOf(state, reader.deliveries, piece));
+    }
+
+    /** Only such a queue stays in memory for long enough to be worth a {@link DelayCensus}. */
+    private boolean isSqsInUse() {
+        return active() instanceof ActiveQueue active && active.sqs != null && active.hasWorkers();
     }
 
     private @Nullable ActiveQueue active() {
@@ -63,20 +69,61 @@ record QueueDescriber(LedQueues led, String group, Route route) {
     private QueueStatus statusOf(QueueState state, Deliveries queue, PieceView piece) {
         long unread = unread(queue, piece);
         long hidden = queue.settings().isSqs() ? new Visibility(queue).hiddenCount() : 0;
+        long delayed = queue.waitingCount() - hidden + queue.delays().count() - dueInStretches(queue);
+        long unexamined = unexamined(queue, piece);
+        if (unexamined > 0
+                && active() instanceof ActiveQueue active
+                && active.delayReader().census() instanceof DelayCensus census
+                && led.node.host instanceof QueueHost host) {
+            long more = Math.clamp(census.delayedCount(piece, host.wallMillis()) - delayed, 0, unread);
+            unread -= more;
+            delayed += more;
+            unexamined = Math.clamp(piece.nextOffset() - census.readEnd(piece, host.wallMillis()), 0, unread);
+        }
         return new QueueStatus(
                 route.partitionId(),
                 QueueResult.OK,
                 queue.startOffset(),
                 queue.readyCount() + queue.parked().revivedCount(queue.settings()) + unread,
                 queue.lockedCount() + hidden,
-                queue.waitingCount() - hidden + queue.delays().count() - dueInStretches(queue),
+                delayed,
                 queue.dying().count(),
                 state.totals(),
                 0,
                 problemOf(queue),
                 0,
                 queue.parked().count(queue.settings()),
-                led.node.context.cluster().versions().allows(3) ? unexamined(queue, piece) : 0);
+                led.node.context.cluster().versions().allows(3) ? unexamined : 0);
+    }
+
+    /** The same, with the age of the oldest unfinished message that isn't waiting for its timestamp. */
+    CompletableFuture<QueueStatus> withAge(Topic topic, QueueStatus status) {
+        if (status.unfinished() == 0 || !(led.piece(route.pieceId()) instanceof PieceView piece)) {
+            return completedFuture(status);
+        }
+        long offset = led.committed().find(route.pieceId(), group) instanceof QueueState state
+                ? firstUndelayedOffset(deliveriesOf(state, piece))
+                : status.startOffset();
+        return offset >= piece.nextOffset()
+                ? completedFuture(status)
+                : led.node
+                        .onEngine(led.node.context.partitions().findTimestamp(topic, route, offset, 0))
+                        .thenApply(found -> found.map(batch -> status.withOldest(timestampOf(batch, piece)))
+                                .orElse(status))
+                        .exceptionally(_ -> status);
+    }
+
+    private long firstUndelayedOffset(Deliveries queue) {
+        return dueStretches(queue).mapToLong(Stretch::from).reduce(queue.firstAdmittedOffset(), Math::min);
+    }
+
+    /** A message is at least as old as its arrival, whatever timestamp it or a neighbour in its batch has. */
+    private long timestampOf(BatchInfo batch, PieceView piece) {
+        // An earlier piece's times are another journal's.
+        long arrivedBy = batch.baseOffset() >= piece.startOffset() ? batch.timeMillis() : piece.bornMillis();
+        return led.node.host instanceof QueueHost host
+                ? Math.min(batch.maxTimestamp(), host.wallMillis() - (led.nowMillis() - arrivedBy))
+                : batch.maxTimestamp();
     }
 
     private long unexamined(Deliveries queue, PieceView piece) {
@@ -89,13 +136,14 @@ record QueueDescriber(LedQueues led, String group, Route route) {
 
     /** Of a stretch that has fallen due, it is known only that some messages are. */
     private long dueInStretches(Deliveries queue) {
+        return dueStretches(queue).mapToLong(Stretch::count).sum();
+    }
+
+    private Stream<Stretch> dueStretches(Deliveries queue) {
         long wallMillis = queue.settings().delaysDelivery() && led.node.host instanceof QueueHost host
                 ? host.wallMillis()
                 : Long.MAX_VALUE;
-        return queue.delays().stretches().stream()
-                .filter(stretch -> stretch.earliest() <= wallMillis)
-                .mapToLong(Stretch::count)
-                .sum();
+        return queue.delays().stretches().stream().filter(stretch -> stretch.earliest() <= wallMillis);
     }
 
     private String problemOf(Deliveries queue) {

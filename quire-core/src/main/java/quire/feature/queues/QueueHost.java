@@ -56,6 +56,9 @@ public interface QueueHost {
     /** Holds reads and writes that were made for a tenant against its quotas. */
     void charge(String tenant, long readBytes, long writtenBytes);
 
-    /** How long such work must rest. */
+    /** How long work that reads and writes must rest. */
     int debtMillis(String tenant);
+
+    /** How long work that only reads must rest. */
+    int readDebtMillis(String tenant);
 }

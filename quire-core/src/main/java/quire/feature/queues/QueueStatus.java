@@ -12,7 +12,7 @@ import quire.model.codec.Since;
  * @param waiting could be delivered now. Offsets that haven't been read count, even if they hold transactions' markers or have been compacted away.
  * @param delayed are backing off, were locked when their leader changed, or have timestamps that lie ahead
  * @param dying wait for their dead letters to be written
- * @param oldestTimestamp that of the batch with the oldest unfinished message, or 0
+ * @param oldestTimestamp that of the batch with the oldest unfinished message that isn't delayed, or its arrival if that is earlier; or 0
  * @param problem why it is held up, or empty
  * @param enrolledPartitions the count that is on record, in answer to an enrolment
  * @param parked have had their last delivery, and wait for a redrive. They don't count as unfinished.

@@ -80,12 +80,9 @@ final class ReceiveRead {
                 .thenCompose(_ -> readOn());
     }
 
-    /** Later batches may belong to an open transaction. */
     private CompletableFuture<List<BatchBytes>> readFrom(Topic topic, long offset, int bytes) {
         return node.read(topic, queue.route, offset, bytes)
-                .thenApply(batches -> batches.stream()
-                        .takeWhile(batch -> batch.baseOffset() < visibleEnd)
-                        .toList());
+                .thenApply(batches -> ActiveQueue.before(visibleEnd, batches));
     }
 
     /** Offsets are wanted in the order of their turns, and a read goes only forward. */

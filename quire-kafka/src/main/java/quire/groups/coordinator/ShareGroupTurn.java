@@ -43,6 +43,7 @@ import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueResult;
 import quire.feature.queues.QueueStarts;
 import quire.feature.queues.QueueStatus;
+import quire.feature.queues.SqsTopics;
 import quire.kafka.Caller;
 import quire.kafka.QueueStart;
 import quire.kafka.RequestContext;
@@ -59,8 +60,7 @@ import quire.model.metadata.Topic;
 public final class ShareGroupTurn {
     private static final Logger LOG = LoggerFactory.getLogger(ShareGroupTurn.class);
     private static final String TOO_MANY = "A partition can have " + QueueBudget.MAX_GROUPS_PER_PARTITION
-            + " share groups, and a tenant's queues have limited room. Delete groups that are no longer used."
-            + " Nor can a group read an SQS queue that has the group's own name.";
+            + " share groups, and a tenant's queues have limited room. Delete groups that are no longer used.";
 
     /** With the shard's epoch, it makes tickets rise across coordinators. */
     private static final AtomicLong TICKETS = new AtomicLong();
@@ -87,6 +87,9 @@ public final class ShareGroupTurn {
             RequestContext context, ShareGroupHeartbeatRequestData request, int promptMillis) {
         if (request.memberEpoch() == 0) {
             shard.queueChanges.requireNoAdministration(groupId);
+        }
+        if (request.memberEpoch() >= 0 && request.subscribedTopicNames() != null) {
+            requireNoSqsName(request.subscribedTopicNames());
         }
         Map<Uuid, Set<Integer>> started = new HashMap<>();
         return write(state -> {
@@ -123,6 +126,16 @@ public final class ShareGroupTurn {
                                         start(wanted.groupTopicPartitionData().topicsData(), started))
                                 .thenApply(_ -> result.getKey()))
                         .orElseGet(() -> completedFuture(result.getKey())));
+    }
+
+    /** Before anything is saved. A group that was there before the SQS queue may go on with its other topics. */
+    private void requireNoSqsName(List<String> topics) {
+        if (catalog.topic(groupId) instanceof Topic topic
+                && SqsTopics.isQueue(topic)
+                && (topics.contains(groupId) || shard.group(groupId) == null)) {
+            throw Errors.INVALID_REQUEST.exception("An SQS queue has this name, so no share group can."
+                    + " Receive its messages through SQS's API, or read its topic with a group of another name.");
+        }
     }
 
     private CompletableFuture<?> endingStart(CompletableFuture<?> start) {
@@ -191,6 +204,8 @@ public final class ShareGroupTurn {
 
     public CompletableFuture<AlterShareGroupOffsetsResponseData> alterOffsets(
             AlterShareGroupOffsetsRequestData request) {
+        requireNoSqsName(
+                request.topics().stream().map(topic -> topic.topicName()).toList());
         return administer(() -> reset(request));
     }
 

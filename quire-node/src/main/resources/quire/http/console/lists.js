@@ -11,7 +11,7 @@ const TOPICS_SHOWN = 3;
 export const stateBadge = state => badge(state.replaceAll('-', ' '), { stable: 'good', empty: '' }[state] ?? 'warning');
 
 // Messages whose timestamps haven't been read count as waiting.
-export const waitingColumn = { ...numeric('Waiting', 'waiting'), cell: row => `${row.unexamined > 0 ? 'At most ' : ''}${count(row.waiting)}` };
+export const waitingColumn = { ...numeric('Waiting', 'waiting'), cell: row => row.topics?.length === 0 ? 'Not counted' : `${row.unexamined > 0 ? 'At most ' : ''}${count(row.waiting)}` };
 
 /** Only its consumers know where they began in a partition that has no commit. */
 export const lagOf = ({ lag, committedLag }) => [count(committedLag), lag > committedLag && faint(` + up to ${count(lag - committedLag)} with no commit yet`)];

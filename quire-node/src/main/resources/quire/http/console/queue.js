@@ -51,7 +51,7 @@ function describe(queue, user) {
   const redrive = !user.isReadOnly && Object.assign(button('Redrive…', () => askToRedrive(queue)), { id: 'redrive' });
   return [
     hasHiddenTopics && notice('Some of its topics are hidden from this login, and the figures leave them out.'),
-    figures({ Waiting: waitingColumn.cell(total), 'In flight': count(total.inFlight), [queue.sqs ? 'Deleted' : 'Accepted']: count(total.accepted),
+    figures({ Waiting: list.total ? waitingColumn.cell(total) : 'Not counted', 'In flight': count(total.inFlight), [queue.sqs ? 'Deleted' : 'Accepted']: count(total.accepted),
       'Dead so far': count(total.dead), ...toRedrive(queue), Oldest: age(total.oldestSeconds), ...!queue.sqs && { Workers: count(queue.workers) } }),
     topics.size === 1 && box('line', sendButton(list.rows[0].topic, user), link('Its messages', { view: 'topic', name: list.rows[0].topic }, { className: 'button' })),
     queue.sqs && faint("This is an SQS queue. Its attributes are set through SQS's API."),

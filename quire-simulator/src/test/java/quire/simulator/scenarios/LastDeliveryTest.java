@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.Claim;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueOrder;
@@ -196,6 +197,19 @@ class LastDeliveryTest extends QueueStory {
         assertThat(order("g", 0, QueueOrder.Verb.DESCRIBE).totals().dropped()).isZero();
         order("g", 0, QueueOrder.Verb.REDRIVE);
         assertThat(takeWaiting(worker, ofSeconds(1))).containsExactly("0#1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "It sends just what a worker does that the message has ended",
+            withExceptions = AssertionError.class)
+    void idleWorkerThatCrashesAsALastDeliveryArrivesParksNothingEither() {
+        reconnect();
+        take(worker, 9);
+
+        reconnect();
+
+        assertThat(parked()).isZero();
     }
 
     private void closeAndReconnect() {

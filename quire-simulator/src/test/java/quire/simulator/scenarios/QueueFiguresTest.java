@@ -3,11 +3,15 @@ package quire.simulator.scenarios;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static quire.feature.queues.delivery.Acknowledgement.Type.ACCEPT;
 import static quire.feature.queues.delivery.Acknowledgement.Type.RELEASE;
 
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueService;
 import quire.feature.queues.QueueStatus;
 import quire.feature.queues.delivery.QueueSettings;
@@ -79,6 +83,25 @@ class QueueFiguresTest extends QueueStory {
 
         assertThat(figuresOf(describe())).containsExactly(2000L, 0L, 2000L - 1024);
         assertThat(service().counters().activeQueues.sum()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJobThatIsDatedAheadDoesNotHideTheAgeOfThoseBehindIt(boolean isDelayed) {
+        take(worker, 3);
+        say(0, 3, ACCEPT);
+        configure(QueueSettings.DELAYS, "" + isDelayed);
+        timestampAt = offset -> offset == 3 ? lateMillis : 0;
+        jobs.setClientClockAhead(3_000_000);
+        jobs.fill(1);
+        jobs.setClientClockAhead(0);
+        cluster.runFor(ofSeconds(20));
+        jobs.fill(3);
+        cluster.runFor(ofSeconds(60));
+
+        long oldest = order("g", 0, QueueOrder.Verb.DESCRIBE_WITH_AGE).oldestTimestamp();
+
+        assertThat((new Host().wallMillis() - oldest) / 1000).isEqualTo(isDelayed ? 60 : 80);
     }
 
     @Test

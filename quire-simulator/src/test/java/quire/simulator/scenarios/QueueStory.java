@@ -38,6 +38,7 @@ abstract class QueueStory {
     LongUnaryOperator timestampAt = _ -> 0;
     int reads;
     int debtMillis;
+    int writeDebtMillis;
     long chargedReadBytes;
 
     QueueStory() {
@@ -98,6 +99,11 @@ abstract class QueueStory {
 
         @Override
         public int debtMillis(String tenant) {
+            return Math.max(debtMillis, writeDebtMillis);
+        }
+
+        @Override
+        public int readDebtMillis(String tenant) {
             return debtMillis;
         }
     }

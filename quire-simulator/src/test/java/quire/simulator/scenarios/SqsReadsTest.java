@@ -62,6 +62,37 @@ class SqsReadsTest extends SqsStory {
         assertThat(chargedReadBytes).isLessThan(2L * LARGE.length());
     }
 
+    @Test
+    void aDebtForWritingHoldsUpNoSweep() {
+        writeDebtMillis = 20_000;
+        sendDelayed(1, 600_000);
+        sendBacklog();
+
+        for (int job = 0; job < 10; job++) {
+            assertThat(receive(1, HOUR_MILLIS)).hasSize(1);
+        }
+    }
+
+    @Test
+    void delayedMessagesBehindABacklogAreCountedAndReadOnlyOnceForThat() {
+        sendBacklog();
+        send("jobs", 2990);
+        sendDelayed(2000, 20_000);
+        send("more", 500);
+        sendDelayed(3000, 600_000);
+
+        assertThat(count()).isEqualTo(new SqsAnswer.Counts(3500, 0, 5000));
+        chargedReadBytes = 0;
+        cluster.runFor(ofSeconds(22));
+        assertThat(count()).isEqualTo(new SqsAnswer.Counts(5500, 0, 3000));
+        assertThat(chargedReadBytes).isZero();
+
+        while (!receive(256, HOUR_MILLIS).isEmpty()) {
+            assertThat(count().delayed()).isEqualTo(3000);
+        }
+        assertThat(count()).isEqualTo(new SqsAnswer.Counts(0, 5500, 3000));
+    }
+
     private void sendBacklog() {
         for (int job = 0; job < 10; job++) {
             send(job + LARGE, 1);

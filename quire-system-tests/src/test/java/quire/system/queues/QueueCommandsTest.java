@@ -131,6 +131,7 @@ class QueueCommandsTest extends TenantWithQueues {
 
         assertThat(listed("remade", "WAITING")).isEqualTo("-");
         assertThat(quire("describe remade")).contains("`quire queue create` again");
+        assertThat(quire("describe remade --json")).containsPattern("\"counted\" ?: ?false");
 
         quire("create remade");
 

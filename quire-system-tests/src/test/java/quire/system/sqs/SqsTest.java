@@ -361,6 +361,22 @@ class SqsTest {
     }
 
     @Test
+    void aWorkerThatTakesTheQueuesNameIsRefusedAndLeavesNoGroupBehind() throws IOException {
+        TestQueue.create(sqs, "taken").send("job");
+
+        var refusal = CLUSTER.quire("queue", "consume", "acme.taken", "--count", "1");
+
+        assertThat(refusal.err()).contains("An SQS queue has this name");
+        assertThat(CLUSTER.quire("queue", "list", "acme.taken")
+                        .checked()
+                        .lines()
+                        .skip(1))
+                .singleElement()
+                .asString()
+                .containsPattern("acme.taken +sqs +1 ");
+    }
+
+    @Test
     void formsAreAnsweredInXml() throws Exception {
         assertThat(post(
                         "/",

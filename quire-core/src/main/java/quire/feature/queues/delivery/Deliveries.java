@@ -85,8 +85,12 @@ public final class Deliveries {
 
     /** That of the oldest unfinished message. */
     public long startOffset() {
-        long start =
-                delays.isEmpty() ? nextOffset : delays.stretches().getFirst().from();
+        return Math.min(
+                delays.isEmpty() ? nextOffset : delays.stretches().getFirst().from(), firstAdmittedOffset());
+    }
+
+    /** The same, without those that stretches stand for. */
+    public long firstAdmittedOffset() {
         return LongStream.of(
                         usual.firstOffset(),
                         suspects.firstOffset(),
@@ -94,7 +98,7 @@ public final class Deliveries {
                         locked.firstOffset(),
                         parked.firstRevivedOffset(settings),
                         dying.firstOffset())
-                .reduce(start, Math::min);
+                .reduce(nextOffset, Math::min);
     }
 
     /** {@link Long#MAX_VALUE} if none is ready. */

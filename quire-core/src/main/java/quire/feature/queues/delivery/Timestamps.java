@@ -1,6 +1,7 @@
 package quire.feature.queues.delivery;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 
 /** Those of the messages in some batches, in the order of their offsets. Nothing else lies before {@link #endOffset}. */
 public final class Timestamps {
@@ -14,6 +15,17 @@ public final class Timestamps {
     /** No further message lies before this offset. */
     public void reach(long offset) {
         endOffset = offset;
+    }
+
+    public long endOffset() {
+        return endOffset;
+    }
+
+    /** Gives each offset with its timestamp. */
+    public void forEach(LongLongBiConsumer action) {
+        for (int i = 0; i < offsets.size(); i++) {
+            action.accept(offsets.getLong(i), values.getLong(i));
+        }
     }
 
     public boolean isFull() {

@@ -79,4 +79,9 @@ record FrontEndQueueHost(QueueDesk desk, Accounts accounts, Executor parser) imp
     public int debtMillis(String tenant) {
         return accounts.debtMillis(tenant);
     }
+
+    @Override
+    public int readDebtMillis(String tenant) {
+        return accounts.readDebtMillis(tenant);
+    }
 }
