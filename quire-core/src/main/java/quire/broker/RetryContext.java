@@ -30,8 +30,9 @@ public record RetryContext(
     /** For a node's own writes. */
     public static final RetryContext NONE = new RetryContext(Broker.NO_EPOCH, RetryStyle.SAME_BYTES, 0, null, true);
 
-    public static final RetryContext OVERDRAWING =
-            new RetryContext(Broker.NO_EPOCH, RetryStyle.SAME_BYTES, 0, null, true, null, true);
+    public static RetryContext ofNode(RetryStyle style, boolean mayOverdraw) {
+        return new RetryContext(Broker.NO_EPOCH, style, 0, null, true, null, mayOverdraw);
+    }
 
     public RetryContext(
             int wentBackInEpoch,

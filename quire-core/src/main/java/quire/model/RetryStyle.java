@@ -19,6 +19,9 @@ public record RetryStyle(
     /** As from Java's client and librdkafka. */
     public static final RetryStyle SAME_BYTES = new RetryStyle(false, NO_FINGERPRINT, false, false, false);
 
+    /** For a node's batch that is made anew for each try, and known by its number alone. All such have one fingerprint. */
+    public static final RetryStyle ANY_BYTES = new RetryStyle(true, 1, false, false, false);
+
     public long fingerprintOf(BatchBytes batch) {
         return fingerprint == NO_FINGERPRINT ? batch.fingerprint() : fingerprint;
     }

@@ -49,4 +49,7 @@ public interface Partitions {
      *     of what is left on a full disk
      */
     CompletableFuture<Outcome> append(Topic topic, int partition, BatchBytes batch, boolean mayOverdraw);
+
+    /** The same for a batch that is made anew for each try. One with the same producer, epoch and sequences is a repeat, whatever its bytes. */
+    CompletableFuture<Outcome> appendByNumber(Topic topic, int partition, BatchBytes batch, boolean mayOverdraw);
 }

@@ -80,6 +80,9 @@ public final class Attempt {
     /** Whether its node may give it a producer id. */
     boolean isNumberedByItsNode;
 
+    /** Is run if it is committed with a producer id that its node gave it. */
+    Runnable onNumberedCommit = () -> {};
+
     boolean committed;
 
     @Nullable

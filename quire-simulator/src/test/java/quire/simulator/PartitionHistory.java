@@ -116,6 +116,9 @@ final class PartitionHistory {
         if (attempt.partition != partition || !attempt.isCopiedIn(bytes)) {
             throw world.violation("%s was changed on its way into %s", attempt, partition);
         }
+        if (attempt.isNumberedByItsNode && new BatchBytes(bytes).producerId() >= 0) {
+            attempt.onNumberedCommit.run();
+        }
         if (attempt.content.transaction() instanceof SimulatedTransaction transaction) {
             transactions.onBatch(transaction, new BatchBytes(bytes));
         }
@@ -183,6 +186,9 @@ final class PartitionHistory {
     }
 
     private static boolean hasFingerprint(Batch batch, long fingerprint) {
+        if (batch.attempt().isNumberedByItsNode && fingerprint == RetryStyle.ANY_BYTES.fingerprint()) {
+            return true;
+        }
         long given = batch.attempt().content.fingerprint();
         return given == RetryStyle.NO_FINGERPRINT
                 ? new BatchBytes(batch.bytes()).isCopyOf(fingerprint)

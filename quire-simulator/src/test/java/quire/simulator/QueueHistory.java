@@ -63,6 +63,7 @@ final class QueueHistory {
     private final World world;
     private final QueueSettings settings;
     private final Map<Long, Job> jobs = new HashMap<>();
+    private final LetterHistory letters;
     private QueueStatus latest;
     private long checkedOffset;
     private long rejections;
@@ -74,6 +75,7 @@ final class QueueHistory {
         this.partition = partition;
         this.world = partition.cluster.world;
         this.group = group;
+        this.letters = new LetterHistory(partition);
         this.values = values;
         this.settings = QueueSettings.of(values);
         this.latest = QueueStatus.bare(partition.id(), QueueResult.UNAVAILABLE);
@@ -215,6 +217,7 @@ final class QueueHistory {
     }
 
     void onDeadLetters(List<Long> offsets, Attempt batch) {
+        letters.onMade(offsets, batch);
         for (long offset : offsets) {
             require(job(offset).mayBeDead, offset, "got a dead letter without having died");
             job(offset).deadLetters.add(batch);

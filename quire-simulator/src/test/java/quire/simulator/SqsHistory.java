@@ -60,6 +60,7 @@ final class SqsHistory {
 
     final SimulatedPartition partition;
     private final World world;
+    private final LetterHistory letters;
     private final Map<Long, Job> jobs = new HashMap<>();
 
     /** By when a purge was confirmed, the end of what was committed when it was asked for. */
@@ -75,6 +76,7 @@ final class SqsHistory {
     SqsHistory(SimulatedPartition partition) {
         this.partition = partition;
         this.world = partition.cluster.world;
+        this.letters = new LetterHistory(partition);
     }
 
     boolean isServed() {
@@ -196,6 +198,7 @@ final class SqsHistory {
     }
 
     void onDeadLetters(List<Long> offsets, Attempt batch) {
+        letters.onMade(offsets, batch);
         offsets.forEach(offset -> job(offset).deadLetters.add(batch));
         world.reach(Situation.SQS_DEAD_LETTER_WRITTEN);
     }
@@ -230,6 +233,6 @@ final class SqsHistory {
         return !partition.history.attemptAt(offset).isSqsSend
                 || job.mayBeDeleted
                 || job.deadLetters.stream()
-                        .anyMatch(letters -> letters.committed || !letters.partition.keepsPromises());
+                        .anyMatch(batch -> batch.committed || !batch.partition.keepsPromises());
     }
 }

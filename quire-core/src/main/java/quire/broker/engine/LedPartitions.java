@@ -13,6 +13,7 @@ import quire.broker.journal.LedJournals;
 import quire.broker.journal.WriteDispatcher;
 import quire.broker.write.ProducedBatch;
 import quire.model.Outcome;
+import quire.model.RetryStyle;
 import quire.model.WatchedFuture;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
@@ -63,13 +64,22 @@ record LedPartitions(Catalog catalog, LedJournals led, WriteDispatcher writes, H
 
     @Override
     public CompletableFuture<Outcome> append(Topic topic, int partition, BatchBytes batch, boolean mayOverdraw) {
+        return append(topic, partition, batch, RetryContext.ofNode(RetryStyle.SAME_BYTES, mayOverdraw));
+    }
+
+    @Override
+    public CompletableFuture<Outcome> appendByNumber(Topic topic, int partition, BatchBytes batch, boolean mayOverdraw) {
+        return append(topic, partition, batch, RetryContext.ofNode(RetryStyle.ANY_BYTES, mayOverdraw));
+    }
+
+    private CompletableFuture<Outcome> append(Topic topic, int partition, BatchBytes batch, RetryContext retry) {
         CompletableFuture<Outcome> outcome = new WatchedFuture<>();
         writes.dispatch(new ProducedBatch(
                 topic,
                 catalog.routeOf(topic, partition),
                 batch,
                 Broker.ANY_OFFSET,
-                mayOverdraw ? RetryContext.OVERDRAWING : RetryContext.NONE,
+                retry,
                 result -> outcome.complete(result.outcome()),
                 host.elapsedNanos()));
         return outcome;

@@ -12,7 +12,7 @@ import quire.spi.NodeContext;
 
 /** Appends the dead letters that queues' leaders send to partitions which this node leads. */
 final class DeadLetterInbox {
-    /** A repeat that comes later than so many others is appended again, which only duplicates dead letters. */
+    /** A repeat that comes later than so many others is appended again, unless it is numbered. */
     private static final int MAX_REMEMBERED = 4096;
 
     private record Call(Member from, long id) {}
@@ -34,12 +34,16 @@ final class DeadLetterInbox {
         CompletableFuture<Outcome> appended = context.cluster().catalog().topicOfPartition(letters.partitionId())
                         instanceof Topic topic
                 ? context.partitions()
-                        .append(topic, topic.indexOf(letters.partitionId()), letters.batch(), letters.isOverdue())
+                        .appendByNumber(topic, topic.indexOf(letters.partitionId()), letters.batch(), letters.isOverdue())
                 : completedFuture(Outcome.NOT_LEADER);
         var _ = appended.thenAccept(outcome -> context.network()
                 .send(
                         from.node(),
-                        new QueueMessage.LettersAppended(letters.id(), outcome == Outcome.OK, wordsFor(outcome))));
+                        new QueueMessage.LettersAppended(letters.id(), outcome == Outcome.OK, wordsFor(outcome), letters.batch().producerId() >= 0 && isFinal(outcome))));
+    }
+
+    private static boolean isFinal(Outcome outcome) {
+        return outcome != Outcome.OK && outcome != Outcome.NOT_LEADER && outcome != Outcome.UNAVAILABLE && outcome != Outcome.TIMED_OUT;
     }
 
     private static String wordsFor(Outcome outcome) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.queues.delivery.DyingMessages;
 import quire.feature.queues.delivery.QueueSettings;
@@ -20,12 +21,11 @@ import quire.model.entry.LetterRoom;
 import quire.model.metadata.Quota;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
-import quire.spi.PeerCalls;
 import quire.spi.PieceView;
 
 /**
  * Finishes one queue's dying messages. Each is committed as dying, copied to the dead-letter topic, and finished only once the copy
- * has committed. So a failover may write a dead letter twice, but can't lose one. Without such a topic, only those that were rejected
+ * has committed. So a failover can't lose a dead letter, and the {@link LetterSender} keeps it from repeating one. Without such a topic, only those that were rejected
  * are dropped, and the others are {@linkplain quire.feature.queues.delivery.ParkedMessages parked}.
  */
 final class DeadLetters {
@@ -36,6 +36,7 @@ final class DeadLetters {
     private final ActiveQueue queue;
     private final QueueNode node;
     private final DyingMessages messages;
+    private final LetterSender sender;
     private boolean isBurying;
     private long restsUntilMillis;
 
@@ -51,6 +52,7 @@ final class DeadLetters {
         this.queue = queue;
         this.node = queue.led.node;
         this.messages = queue.deliveries.dying();
+        this.sender = new LetterSender(queue);
     }
 
     /** Why the last try failed, or empty. */
@@ -83,7 +85,7 @@ final class DeadLetters {
             // A receipt can't delete a message that is in a bundle.
             if (queue.sqs == null
                     && restsUntilMillis - queue.led.nowMillis() > (problem.isEmpty() ? Ticks.MILLIS : 0)) {
-                messages.bundleIfMany(queue.isShortOfRoom());
+                messages.bundleIfMany(queue.isShortOfRoom(), sender.endInDoubt());
             }
             queue.wakeIn(restsUntilMillis - queue.led.nowMillis());
             return;
@@ -92,7 +94,8 @@ final class DeadLetters {
         boolean drops = queue.deliveries.settings().deadLetterTopic().isEmpty();
         long readable = target() == null ? 0 : queue.readableFrom(piece, messages.firstLooseOffset());
         long from = beginsFurtherOn ? Math.max(readable, fromOffset) : readable;
-        List<Range> dying = dyingFrom(from);
+        List<Range> inDoubt = sender.inDoubt(piece, target() instanceof Topic topic ? routeTo(topic) : null);
+        List<Range> dying = inDoubt.isEmpty() ? dyingFrom(from) : inDoubt;
         List<Range> due = dying.isEmpty() && from > readable ? dyingFrom(readable) : dying;
         if (!due.isEmpty()) {
             isBurying = true;
@@ -161,6 +164,13 @@ final class DeadLetters {
                 : null;
     }
 
+    private Route routeTo(Topic target) {
+        int partition = node.catalog().topicOfPartition(queue.route.partitionId()) instanceof Topic source
+                ? source.indexOf(queue.route.partitionId())
+                : 0;
+        return node.catalog().routeOf(target, partition % target.partitionCount());
+    }
+
     private CompletableFuture<?> copy(List<Range> dying) {
         QueueSettings settings = queue.deliveries.settings();
         QueueHost host = node.host;
@@ -185,7 +195,7 @@ final class DeadLetters {
         long first = dying.getFirst().from();
         int bytes = READ_BYTES_PER_OFFSET
                 * Math.clamp(dying.getLast().to() - first, 1, MAX_READ_BYTES / READ_BYTES_PER_OFFSET);
-        return node.read(source, queue.route, first, bytes)
+        return readThrough(source, first, bytes, sender.endInDoubt())
                 .thenApply(batches -> {
                     host.charge(queue.tenant, ReadCost.of(batches), 0);
                     return batches;
@@ -194,11 +204,21 @@ final class DeadLetters {
                 .thenCompose(batches -> node.abortsAmong(batches, source, queue.route, first)
                         .thenCompose(
                                 aborts -> node.parse(host, () -> host.deadLettersOf(batches, dying, aborts, postmark))))
-                .thenCompose(letters -> send(host, postmark, letters.batch(), holdsRetentionBack(first))
-                        .thenRun(() -> {
-                            node.counters.deadLettered.add(bury(letters.copied(), Long.MAX_VALUE, Fate.DEAD_LETTERED));
-                            bury(dying, letters.endOffset(), Fate.SKIPPED);
-                        }));
+                .thenCompose(letters -> send(host, postmark, letters, dying).thenRun(() -> {
+                    node.counters.deadLettered.add(bury(letters.copied(), Long.MAX_VALUE, Fate.DEAD_LETTERED));
+                    bury(dying, letters.endOffset(), Fate.SKIPPED);
+                    sender.finish();
+                }));
+    }
+
+    /** A read may end sooner than it did when the same letters were first made. */
+    private CompletableFuture<List<BatchBytes>> readThrough(Topic source, long offset, int maxBytes, long leastEnd) {
+        return node.read(source, queue.route, offset, maxBytes)
+                .thenCompose(batches -> batches.getLast().endOffset() >= leastEnd
+                        ? completedFuture(batches)
+                        : readThrough(source, batches.getLast().endOffset(), maxBytes, leastEnd)
+                                .thenApply(later -> Stream.concat(batches.stream(), later.stream())
+                                        .toList()));
     }
 
     /** Only the first does. Later ones would use up the overdraft, and free nothing. */
@@ -219,26 +239,15 @@ final class DeadLetters {
     }
 
     private CompletableFuture<Void> send(
-            QueueHost host, QueueHost.Postmark postmark, @Nullable BatchBytes batch, boolean isOverdue) {
-        if (batch == null) {
+            QueueHost host, QueueHost.Postmark postmark, QueueHost.Letters letters, List<Range> dying) {
+        if (!(letters.batch() instanceof BatchBytes batch)) {
             return completedFuture(null);
         }
-        Topic target = postmark.target();
-        Route route = node.catalog().routeOf(target, postmark.targetPartition());
-        host.charge(target.tenant(), 0, batch.length());
-        return node.context
-                .calls()
-                .ask(
-                        () -> node.leaderOf(route.journal()),
-                        id -> new QueueMessage.AppendLetters(id, route.partitionId(), batch, isOverdue),
-                        QueueMessage.LettersAppended.class,
-                        PeerCalls.Patience.once(5000))
-                .thenAccept(reply -> {
-                    if (reply.filter(QueueMessage.LettersAppended::isCommitted).isEmpty()) {
-                        throw new StepFailedException(reply.map(QueueMessage.LettersAppended::refusal)
-                                .orElse("the dead-letter topic's leader doesn't answer"));
-                    }
-                });
+        host.charge(postmark.target().tenant(), 0, batch.length());
+        // No others are sent before those in doubt.
+        long first = sender.endInDoubt() > 0 ? messages.firstOffset() : dying.getFirst().from();
+        Route target = node.catalog().routeOf(postmark.target(), postmark.targetPartition());
+        return sender.send(batch, dying, letters.copied(), target, holdsRetentionBack(first));
     }
 
     private long bury(List<Range> dying, long endOffset, Fate fate) {

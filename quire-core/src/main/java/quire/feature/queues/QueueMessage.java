@@ -34,8 +34,11 @@ public sealed interface QueueMessage extends Message {
             BatchBytes batch,
             @Since(2) boolean isOverdue) implements QueueMessage {}
 
-    /** @param refusal in words; empty once the batch has committed */
-    record LettersAppended(long id, boolean isCommitted, String refusal) implements QueueMessage, PeerReply {}
+    /**
+     * @param refusal in words; empty once the batch has committed
+     * @param endsConsignment whether the refusal shows that the batch isn't stored, or that its number is of no more use
+     */
+    record LettersAppended(long id, boolean isCommitted, String refusal, @Since(4) boolean endsConsignment) implements QueueMessage, PeerReply {}
 
     /** Lend this worker nothing for a few seconds. See {@link WorkerIsolation}. */
     @Since(2)
@@ -89,8 +92,8 @@ public sealed interface QueueMessage extends Message {
             .add(
                     211,
                     LettersAppended.class,
-                    (m, out) -> out.int64(m.id()).bool(m.isCommitted()).string(m.refusal()),
-                    in -> new LettersAppended(in.int64(), in.bool(), in.string()))
+                    (m, out) -> out.int64(m.id()).bool(m.isCommitted()).string(m.refusal()).bool(m.endsConsignment()),
+                    in -> new LettersAppended(in.int64(), in.bool(), in.string(), in.bool()))
             .add(
                     212,
                     HoldWorker.class,

@@ -22,6 +22,7 @@ final class QueueNode {
     final NodeContext context;
     final WorkerIsolation isolation;
     final UnenrolledGroups unenrolled;
+    final BatchNumbers numbers;
     final QueueCounters counters = new QueueCounters();
     final LocalMoves localMoves = new LocalMoves();
 
@@ -38,6 +39,7 @@ final class QueueNode {
     QueueNode(NodeContext context, WorkerIsolation isolation) {
         this.isolation = isolation;
         this.context = context;
+        this.numbers = new BatchNumbers(context);
         this.unenrolled = new UnenrolledGroups(context);
     }
 

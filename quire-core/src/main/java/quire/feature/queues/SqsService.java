@@ -21,7 +21,7 @@ public final class SqsService implements SqsDesk {
     SqsService(QueueNode node) {
         this.node = node;
         this.links = new LinkRoom(node.context.network());
-        this.calls = new SqsCalls(node.context, links, new BatchNumbers(node.context));
+        this.calls = new SqsCalls(node.context, links, node.numbers);
         this.polls = new WaitingPolls(node.context, calls);
         this.executor = new SqsExecutor(node, links);
     }

@@ -29,6 +29,13 @@ final class UpdateWriter {
         writeIfDue();
     }
 
+    /** The same, as by {@link #writeNow}. */
+    void commitNow(CompletableFuture<QueueResult> result) {
+        unwritten.add(result);
+        writeNow();
+        queue.stir();
+    }
+
     boolean isIdle() {
         return !awaitsTurn && uncommitted == 0 && !isDue();
     }

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import quire.feature.queues.state.Bundle;
+import quire.feature.queues.state.Consignment;
 import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.OffsetMap;
 import quire.feature.queues.state.Range;
@@ -67,8 +68,17 @@ public final class DyingMessages {
         return Range.countOf(buried);
     }
 
-    /** Only while none is being buried, since its letter would be written twice. The first few stay, to be tried again. */
-    public void bundleIfMany(boolean isShortOfRoom) {
+    /** The next update saves it. */
+    public void record(Consignment consignment) {
+        changes.add(consignment);
+    }
+
+    /**
+     * Only while none is being buried, since its letter would be written twice. The first few stay, to be tried again.
+     *
+     * @param fromOffset so do all before this
+     */
+    public void bundleIfMany(boolean isShortOfRoom, long fromOffset) {
         if (loose.count() - BundleLine.STEP < line.threshold(isShortOfRoom)) {
             return;
         }
@@ -76,7 +86,8 @@ public final class DyingMessages {
         for (OffsetMap.Run<Death> run : loose.runs()) {
             kept += run.count();
             if (kept >= BundleLine.STEP) {
-                line.addAll(remove(run.to() - (kept - BundleLine.STEP), Long.MAX_VALUE), _ -> 0);
+                long from = Math.max(fromOffset, run.to() - (kept - BundleLine.STEP));
+                line.addAll(remove(from, Long.MAX_VALUE), _ -> 0);
                 return;
             }
         }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import quire.feature.queues.state.Bundle;
+import quire.feature.queues.state.Consignment;
 import quire.feature.queues.state.Delays;
 import quire.feature.queues.state.Handout;
 import quire.feature.queues.state.QueueEntry;
@@ -18,6 +19,7 @@ final class PendingChanges {
     private final Map<Long, Bundle> bundles = new TreeMap<>();
     private List<Range> ranges = new ArrayList<>();
     private final List<Handout> handouts = new ArrayList<>(0);
+    private List<Consignment> consignment = List.of();
     private long lastBundleNumber;
     private boolean hasChanged;
 
@@ -53,6 +55,11 @@ final class PendingChanges {
         hasChanged = true;
     }
 
+    void add(Consignment latest) {
+        consignment = List.of(latest);
+        hasChanged = true;
+    }
+
     void noteNewDelays() {
         hasChanged = true;
     }
@@ -70,10 +77,11 @@ final class PendingChanges {
                 ranges,
                 delays,
                 List.copyOf(bundles.values()),
-                List.copyOf(handouts));
+                List.copyOf(handouts), consignment);
         ranges = new ArrayList<>();
         bundles.clear();
         handouts.clear();
+        consignment = List.of();
         hasChanged = false;
         return update;
     }

@@ -30,7 +30,7 @@ public sealed interface QueueEntry extends FeaturePayload {
 
     record DropQueue(long pieceId, String group, long ticket) implements QueueEntry {}
 
-    /** The offsets up to {@code nextOffset} become available, and then the changes are made in order. Each bundle replaces the one with its number. */
+    /** The offsets up to {@code nextOffset} become available, and then the changes are made in order. Each bundle replaces the one with its number, and a consignment the row's. */
     record UpdateQueue(
             long pieceId,
             String group,
@@ -39,7 +39,8 @@ public sealed interface QueueEntry extends FeaturePayload {
             List<Range> changes,
             Delays delays,
             @Since(2) List<Bundle> bundles,
-            @Since(4) List<Handout> handouts)
+            @Since(4) List<Handout> handouts,
+ @Since(4) List<Consignment> consignment)
             implements QueueEntry {
         @Override
         public int fieldBytes() {
@@ -48,7 +49,8 @@ public sealed interface QueueEntry extends FeaturePayload {
                     + Range.BYTES * changes.size()
                     + Stretch.BYTES * delays.stretches().size()
                     + bundles.stream().mapToInt(Bundle::weight).sum()
-                    + handouts.stream().mapToInt(Handout::weight).sum();
+                    + handouts.stream().mapToInt(Handout::weight).sum()
+ + consignment.stream().mapToInt(Consignment::weight).sum();
         }
     }
 
@@ -135,7 +137,7 @@ public sealed interface QueueEntry extends FeaturePayload {
                             .structs(m.changes(), Range::write)
                             .struct(m.delays(), Delays::write)
                             .structs(m.bundles(), Bundle::write)
-                            .structs(m.handouts(), Handout::write),
+                            .structs(m.handouts(), Handout::write).structs(m.consignment(), Consignment::write),
                     in -> new UpdateQueue(
                             in.int64(),
                             in.string(),
@@ -144,5 +146,5 @@ public sealed interface QueueEntry extends FeaturePayload {
                             in.structs(Range::read),
                             in.struct(Delays::read),
                             in.structs(Bundle::read),
-                            in.structs(Handout::read)));
+                            in.structs(Handout::read), in.structs(Consignment::read)));
 }

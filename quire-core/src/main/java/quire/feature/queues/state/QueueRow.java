@@ -15,6 +15,7 @@ import quire.model.codec.Since;
  * @param sparedUntilMillis 0, or see {@link QueueEntry.NoteUnattended}
  * @param bundles in the order of their numbers
  * @param enrolledPartitions 0, or see {@link QueueEntry.Enrol}
+ * @param consignment one at most
  */
 public record QueueRow(
         String group,
@@ -28,7 +29,8 @@ public record QueueRow(
         @Since(2) List<Bundle> bundles,
         @Since(2) QueueStage stage,
         @Since(2) int enrolledPartitions,
-        @Since(4) List<Handout> handouts) {
+        @Since(4) List<Handout> handouts,
+ @Since(4) List<Consignment> consignment) {
     /** One with no history but these ranges. */
     public static QueueRow started(String group, long ticket, long nextOffset, List<Range> unfinished) {
         return new QueueRow(
@@ -42,8 +44,7 @@ public record QueueRow(
                 0,
                 List.of(),
                 QueueStage.STARTED,
-                0,
-                List.of());
+                0, List.of(), List.of());
     }
 
     /** The same with its times counted from another origin. One that has passed becomes 0. */
@@ -68,8 +69,7 @@ public record QueueRow(
                 spared,
                 line,
                 stage,
-                enrolledPartitions,
-                handouts);
+                enrolledPartitions, handouts, consignment);
     }
 
     /** Only what lies before an offset. */
@@ -92,8 +92,7 @@ public record QueueRow(
                         .filter(each -> each.count() > 0)
                         .toList(),
                 stage,
-                enrolledPartitions,
-                List.of());
+                enrolledPartitions, List.of(), List.of());
     }
 
     void write(ByteWriter out) {
@@ -108,7 +107,7 @@ public record QueueRow(
                 .structs(bundles, Bundle::write)
                 .constant(stage)
                 .int32(enrolledPartitions)
-                .structs(handouts, Handout::write);
+                .structs(handouts, Handout::write).structs(consignment, Consignment::write);
     }
 
     static QueueRow read(ByteReader in) {
@@ -124,6 +123,6 @@ public record QueueRow(
                 in.structs(Bundle::read),
                 in.constant(QueueStage.values()),
                 in.int32(),
-                in.structs(Handout::read));
+                in.structs(Handout::read), in.structs(Consignment::read));
     }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quire.model.OffsetGaps;
 
 /** One queue's committed state. {@link QueueRow} explains the fields. */
@@ -28,6 +29,7 @@ public final class QueueState {
     private final OffsetMap<Status> unfinished = new OffsetMap<>();
     private final Bundles bundles = new Bundles();
     private final Handouts handouts = new Handouts();
+    private @Nullable Consignment consignment;
     private long ticket;
     private long nextOffset;
     private Delays delays;
@@ -56,6 +58,7 @@ public final class QueueState {
         row.unfinished().forEach(range -> assign(range.from(), range.to(), range));
         row.bundles().forEach(bundles::put);
         row.handouts().forEach(handouts::put);
+        row.consignment().forEach(this::consign);
     }
 
     /** The most that a row can come to without examining further messages, since each unfinished one outside its bundles may become a range. Parked bundles are extra. */
@@ -70,7 +73,7 @@ public final class QueueState {
     public long weight() {
         return weightOf(group, unfinished.count(), delays, bundles.weight() - bundles.parkedWeight())
                 + bundles.parkedWeight()
-                + handouts.weight();
+                + handouts.weight() + (consignment == null ? 0 : consignment.weight());
     }
 
     public String group() {
@@ -175,7 +178,15 @@ public final class QueueState {
                 List.copyOf(bundles.all()),
                 stage,
                 enrolledPartitions,
-                handouts.all());
+                handouts.all(), Stream.ofNullable(consignment).toList());
+    }
+
+    public @Nullable Consignment consignment() {
+        return consignment;
+    }
+
+    private void consign(Consignment latest) {
+        consignment = latest.messages().isEmpty() ? null : latest;
     }
 
     public Handouts copyOfHandouts() {
@@ -211,12 +222,14 @@ public final class QueueState {
             }
         }
         update.handouts().forEach(handouts::put);
-        forgetHandoutsIfEmpty();
+        update.consignment().forEach(this::consign);
+        forgetSendingsIfEmpty();
     }
 
-    private void forgetHandoutsIfEmpty() {
+    private void forgetSendingsIfEmpty() {
         if (unfinished.isEmpty()) {
             handouts.clear();
+            consignment = null;
         }
     }
 
@@ -250,7 +263,7 @@ public final class QueueState {
                 - delays.from(startOffset).count();
         nextOffset = Math.max(nextOffset, startOffset);
         delays = delays.from(startOffset);
-        forgetHandoutsIfEmpty();
+        forgetSendingsIfEmpty();
     }
 
     /** See {@link QueueEntry.NoteUnattended}. */
