@@ -232,7 +232,6 @@ final class SqsHistory {
         Job job = job(offset);
         return !partition.history.attemptAt(offset).isSqsSend
                 || job.mayBeDeleted
-                || job.deadLetters.stream()
-                        .anyMatch(batch -> batch.committed || !batch.partition.keepsPromises());
+                || job.deadLetters.stream().anyMatch(batch -> batch.committed || !batch.partition.keepsPromises());
     }
 }

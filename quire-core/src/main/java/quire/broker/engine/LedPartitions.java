@@ -68,7 +68,8 @@ record LedPartitions(Catalog catalog, LedJournals led, WriteDispatcher writes, H
     }
 
     @Override
-    public CompletableFuture<Outcome> appendByNumber(Topic topic, int partition, BatchBytes batch, boolean mayOverdraw) {
+    public CompletableFuture<Outcome> appendByNumber(
+            Topic topic, int partition, BatchBytes batch, boolean mayOverdraw) {
         return append(topic, partition, batch, RetryContext.ofNode(RetryStyle.ANY_BYTES, mayOverdraw));
     }
 

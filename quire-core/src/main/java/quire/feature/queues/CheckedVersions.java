@@ -27,6 +27,7 @@ final class CheckedVersions {
     private long earlierVersion;
 
     private long tenantsRevision;
+    private int era;
 
     CheckedVersions(ClusterState cluster) {
         this.cluster = cluster;
@@ -39,8 +40,9 @@ final class CheckedVersions {
     void onMetadata() {
         long version = cluster.version();
         long revision = cluster.catalog().tenants().version();
-        // At the start, and when the controllers have been restored.
-        if (version < latestVersion) {
+        // At the start, and when metadata has been lost. Nobody is told of the rows that went with it.
+        if (version < latestVersion || era != cluster.lineage().era().number()) {
+            era = cluster.lineage().era().number();
             byTenant.clear();
             earlierVersion = version;
         } else if (revision == tenantsRevision && justChanged.isEmpty()) {
@@ -57,9 +59,6 @@ final class CheckedVersions {
 
     long of(String tenant) {
         onMetadata();
-        // Nobody is told when a later copy of the catalog lacks a row.
-        return cluster.catalog().tenants().row(tenant) == null
-                ? latestVersion
-                : byTenant.getOrDefault(tenant, earlierVersion);
+        return byTenant.getOrDefault(tenant, earlierVersion);
     }
 }

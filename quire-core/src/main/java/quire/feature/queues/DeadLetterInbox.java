@@ -34,16 +34,24 @@ final class DeadLetterInbox {
         CompletableFuture<Outcome> appended = context.cluster().catalog().topicOfPartition(letters.partitionId())
                         instanceof Topic topic
                 ? context.partitions()
-                        .appendByNumber(topic, topic.indexOf(letters.partitionId()), letters.batch(), letters.isOverdue())
+                        .appendByNumber(
+                                topic, topic.indexOf(letters.partitionId()), letters.batch(), letters.isOverdue())
                 : completedFuture(Outcome.NOT_LEADER);
         var _ = appended.thenAccept(outcome -> context.network()
                 .send(
                         from.node(),
-                        new QueueMessage.LettersAppended(letters.id(), outcome == Outcome.OK, wordsFor(outcome), letters.batch().producerId() >= 0 && isFinal(outcome))));
+                        new QueueMessage.LettersAppended(
+                                letters.id(),
+                                outcome == Outcome.OK,
+                                wordsFor(outcome),
+                                letters.batch().producerId() >= 0 && isFinal(outcome))));
     }
 
     private static boolean isFinal(Outcome outcome) {
-        return outcome != Outcome.OK && outcome != Outcome.NOT_LEADER && outcome != Outcome.UNAVAILABLE && outcome != Outcome.TIMED_OUT;
+        return outcome != Outcome.OK
+                && outcome != Outcome.NOT_LEADER
+                && outcome != Outcome.UNAVAILABLE
+                && outcome != Outcome.TIMED_OUT;
     }
 
     private static String wordsFor(Outcome outcome) {

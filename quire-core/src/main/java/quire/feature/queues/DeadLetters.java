@@ -245,7 +245,9 @@ final class DeadLetters {
         }
         host.charge(postmark.target().tenant(), 0, batch.length());
         // No others are sent before those in doubt.
-        long first = sender.endInDoubt() > 0 ? messages.firstOffset() : dying.getFirst().from();
+        long first = sender.endInDoubt() > 0
+                ? messages.firstOffset()
+                : dying.getFirst().from();
         Route target = node.catalog().routeOf(postmark.target(), postmark.targetPartition());
         return sender.send(batch, dying, letters.copied(), target, holdsRetentionBack(first));
     }

@@ -48,8 +48,10 @@ final class LetterSender {
                         || target.partitionId() != open.partitionId()
                         || open.messages().getFirst().from() < piece.firstRetainedOffset()
                         || open.messages().stream()
-                                .allMatch(range ->
-                                        queue.deliveries.dying().stillLoose(range, 0).isEmpty()))) {
+                                .allMatch(range -> queue.deliveries
+                                        .dying()
+                                        .stillLoose(range, 0)
+                                        .isEmpty()))) {
             record(null);
         }
         return open == null ? List.of() : open.messages();
@@ -61,7 +63,8 @@ final class LetterSender {
     }
 
     /** Once it has succeeded, the caller must bury the messages at once, and then {@link #finish}. */
-    CompletableFuture<Void> send(BatchBytes batch, List<Range> dying, List<Range> copied, Route target, boolean isOverdue) {
+    CompletableFuture<Void> send(
+            BatchBytes batch, List<Range> dying, List<Range> copied, Route target, boolean isOverdue) {
         return consign(partsOf(dying, copied), target, isOverdue)
                 .thenCompose(_ -> {
                     if (open != null) {

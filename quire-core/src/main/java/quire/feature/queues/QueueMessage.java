@@ -38,7 +38,11 @@ public sealed interface QueueMessage extends Message {
      * @param refusal in words; empty once the batch has committed
      * @param endsConsignment whether the refusal shows that the batch isn't stored, or that its number is of no more use
      */
-    record LettersAppended(long id, boolean isCommitted, String refusal, @Since(4) boolean endsConsignment) implements QueueMessage, PeerReply {}
+    record LettersAppended(
+            long id,
+            boolean isCommitted,
+            String refusal,
+            @Since(4) boolean endsConsignment) implements QueueMessage, PeerReply {}
 
     /** Lend this worker nothing for a few seconds. See {@link WorkerIsolation}. */
     @Since(2)
@@ -92,7 +96,10 @@ public sealed interface QueueMessage extends Message {
             .add(
                     211,
                     LettersAppended.class,
-                    (m, out) -> out.int64(m.id()).bool(m.isCommitted()).string(m.refusal()).bool(m.endsConsignment()),
+                    (m, out) -> out.int64(m.id())
+                            .bool(m.isCommitted())
+                            .string(m.refusal())
+                            .bool(m.endsConsignment()),
                     in -> new LettersAppended(in.int64(), in.bool(), in.string(), in.bool()))
             .add(
                     212,

@@ -218,10 +218,13 @@ class SqsLostCallsTest extends SqsThroughAnotherNode {
         assertThat(messagesIn(fresh)).containsExactly("job#1");
     }
 
-    @Test
-    void anotherTenantsChangesHoldUpNoRequest() {
-        cluster.administer(
-                new TenantCommand.Create(new Tenant("acme", List.of(new Login("acme", "verifier")), Map.of()), 1));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anotherTenantsChangesHoldUpNoRequest(boolean hasLogin) {
+        if (hasLogin) {
+            cluster.administer(
+                    new TenantCommand.Create(new Tenant("acme", List.of(new Login("acme", "verifier")), Map.of()), 1));
+        }
         cluster.runFor(ofSeconds(1));
         SimulatedNetwork.Hold slow = holdFirst(SqsMessage.Count.class);
         CompletableFuture<SqsAnswer> counted = deskOf(asked).count(queue.topic(), PRESENT);

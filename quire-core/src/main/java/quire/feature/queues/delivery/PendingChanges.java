@@ -77,7 +77,8 @@ final class PendingChanges {
                 ranges,
                 delays,
                 List.copyOf(bundles.values()),
-                List.copyOf(handouts), consignment);
+                List.copyOf(handouts),
+                consignment);
         ranges = new ArrayList<>();
         bundles.clear();
         handouts.clear();

@@ -40,7 +40,7 @@ public sealed interface QueueEntry extends FeaturePayload {
             Delays delays,
             @Since(2) List<Bundle> bundles,
             @Since(4) List<Handout> handouts,
- @Since(4) List<Consignment> consignment)
+            @Since(4) List<Consignment> consignment)
             implements QueueEntry {
         @Override
         public int fieldBytes() {
@@ -50,7 +50,7 @@ public sealed interface QueueEntry extends FeaturePayload {
                     + Stretch.BYTES * delays.stretches().size()
                     + bundles.stream().mapToInt(Bundle::weight).sum()
                     + handouts.stream().mapToInt(Handout::weight).sum()
- + consignment.stream().mapToInt(Consignment::weight).sum();
+                    + consignment.stream().mapToInt(Consignment::weight).sum();
         }
     }
 
@@ -137,7 +137,8 @@ public sealed interface QueueEntry extends FeaturePayload {
                             .structs(m.changes(), Range::write)
                             .struct(m.delays(), Delays::write)
                             .structs(m.bundles(), Bundle::write)
-                            .structs(m.handouts(), Handout::write).structs(m.consignment(), Consignment::write),
+                            .structs(m.handouts(), Handout::write)
+                            .structs(m.consignment(), Consignment::write),
                     in -> new UpdateQueue(
                             in.int64(),
                             in.string(),
@@ -146,5 +147,6 @@ public sealed interface QueueEntry extends FeaturePayload {
                             in.structs(Range::read),
                             in.struct(Delays::read),
                             in.structs(Bundle::read),
-                            in.structs(Handout::read), in.structs(Consignment::read)));
+                            in.structs(Handout::read),
+                            in.structs(Consignment::read)));
 }

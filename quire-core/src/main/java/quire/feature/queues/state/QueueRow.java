@@ -30,7 +30,7 @@ public record QueueRow(
         @Since(2) QueueStage stage,
         @Since(2) int enrolledPartitions,
         @Since(4) List<Handout> handouts,
- @Since(4) List<Consignment> consignment) {
+        @Since(4) List<Consignment> consignment) {
     /** One with no history but these ranges. */
     public static QueueRow started(String group, long ticket, long nextOffset, List<Range> unfinished) {
         return new QueueRow(
@@ -44,7 +44,9 @@ public record QueueRow(
                 0,
                 List.of(),
                 QueueStage.STARTED,
-                0, List.of(), List.of());
+                0,
+                List.of(),
+                List.of());
     }
 
     /** The same with its times counted from another origin. One that has passed becomes 0. */
@@ -69,7 +71,9 @@ public record QueueRow(
                 spared,
                 line,
                 stage,
-                enrolledPartitions, handouts, consignment);
+                enrolledPartitions,
+                handouts,
+                consignment);
     }
 
     /** Only what lies before an offset. */
@@ -92,7 +96,9 @@ public record QueueRow(
                         .filter(each -> each.count() > 0)
                         .toList(),
                 stage,
-                enrolledPartitions, List.of(), List.of());
+                enrolledPartitions,
+                List.of(),
+                List.of());
     }
 
     void write(ByteWriter out) {
@@ -107,7 +113,8 @@ public record QueueRow(
                 .structs(bundles, Bundle::write)
                 .constant(stage)
                 .int32(enrolledPartitions)
-                .structs(handouts, Handout::write).structs(consignment, Consignment::write);
+                .structs(handouts, Handout::write)
+                .structs(consignment, Consignment::write);
     }
 
     static QueueRow read(ByteReader in) {
@@ -123,6 +130,7 @@ public record QueueRow(
                 in.structs(Bundle::read),
                 in.constant(QueueStage.values()),
                 in.int32(),
-                in.structs(Handout::read), in.structs(Consignment::read));
+                in.structs(Handout::read),
+                in.structs(Consignment::read));
     }
 }

@@ -73,7 +73,8 @@ public final class QueueState {
     public long weight() {
         return weightOf(group, unfinished.count(), delays, bundles.weight() - bundles.parkedWeight())
                 + bundles.parkedWeight()
-                + handouts.weight() + (consignment == null ? 0 : consignment.weight());
+                + handouts.weight()
+                + (consignment == null ? 0 : consignment.weight());
     }
 
     public String group() {
@@ -178,7 +179,8 @@ public final class QueueState {
                 List.copyOf(bundles.all()),
                 stage,
                 enrolledPartitions,
-                handouts.all(), Stream.ofNullable(consignment).toList());
+                handouts.all(),
+                Stream.ofNullable(consignment).toList());
     }
 
     public @Nullable Consignment consignment() {
