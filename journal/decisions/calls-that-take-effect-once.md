@@ -61,6 +61,8 @@ The leader repeats its wake instead, each second until that node asks. That cost
 
 - The first version repeated each receive at its very first tick, since the calls' clock ticks before the queues'. Two older tests that count replies showed it.
 - Remembering a tenant's row, to tell whether its rights had changed, misses an ACL that came and went between two requests. The catalog's own notices are used.
+- Tenants without a row still went by any tenant's last change, which looked safe and cheap. Without logins that is every tenant, and a test on real nodes still failed.
+- A 503 was taken to end a change that is in doubt. [It can still arrive](../bugs/queues/a-confirmed-purge-ran-again.md), so changes need a permit.
 
 ## The other callers
 
@@ -70,6 +72,6 @@ The leader repeats its wake instead, each second until that node asks. That cost
 | Share groups' fetches and acknowledgements | | Cross no link: the client asks the leader |
 | Orders for queues | The same id | Tickets order them. A redrive has none, so a late copy may revive messages that have been parked again, which only delivers them once more |
 | Commands to the controller | The same id | The controller remembers them, down to the caller's oldest open one |
-| Trims, usage, quotas, listings | Either | State a position or a total, or change nothing |
+| Trims, usage, quotas, listings | Either | State a position or a total, or change nothing. Readers of archived usage allow for repeats |
 | Reads of sealed pieces | The same id | Change nothing, and a window bounds their bytes |
 | Dead letters | A new id, and by the next leader | [Were written twice](../bugs/queues/a-dead-letter-was-written-twice.md) |

@@ -29,6 +29,7 @@ import quire.broker.engine.Engine;
 import quire.controller.commit.Quorum;
 import quire.controller.recovery.Fork;
 import quire.feature.queues.SqsDesk;
+import quire.feature.queues.SqsService;
 import quire.feature.quotas.Held;
 import quire.feature.quotas.HoldingsExchange;
 import quire.feature.quotas.RateExchange;
@@ -69,6 +70,9 @@ public final class Node implements NodeView {
 
     /** Clients that are busy with this node's journals need a moment to be told the new leaders. */
     private static final Duration FAREWELL = Duration.ofMillis(300);
+
+    /** From the beginning of a stop. */
+    private static final Duration LAST_SQS_ANSWER = Duration.ofSeconds(5);
 
     private static final Duration LAST_USAGE = Duration.ofMillis(700);
 
@@ -208,6 +212,7 @@ public final class Node implements NodeView {
 
     /** Passes on its leaderships first, as far as there is anybody to take them. */
     public void stop() {
+        long beganNanos = System.nanoTime();
         kafka.beginStop();
         // Here too, since no journal may be left at the end if the whole cluster is stopping.
         billing.save(LAST_USAGE);
@@ -222,7 +227,9 @@ public final class Node implements NodeView {
         }
         await(FAREWELL, _ -> kafka.stats().connections() == 0);
         stallWatch.close();
+        finishSqsRequests(LAST_SQS_ANSWER.minusNanos(System.nanoTime() - beganNanos));
         kafka.close();
+        await(FAREWELL, engine -> engine.service(SqsService.class).isIdle());
         omissionFiles.close();
         groups.close();
         http.close();
@@ -233,6 +240,18 @@ public final class Node implements NodeView {
             tls.close();
         }
         LOG.info("Node {} has stopped", config.id());
+    }
+
+    /** A client that is cut off would send its message again, and never get one that has been hidden for it. */
+    private void finishSqsRequests(Duration limit) {
+        await(limit, engine -> {
+            engine.service(SqsService.class).beginStop();
+            return engine.service(SqsService.class).isIdle();
+        });
+        await(FAREWELL, engine -> {
+            engine.service(SqsService.class).endStop();
+            return true;
+        });
     }
 
     private void await(Duration limit, Predicate<Engine> condition) {

@@ -30,6 +30,12 @@ final class SqsCalls {
         }
     }
 
+    private enum Phase {
+        SERVING,
+        FINISHING,
+        STOPPED
+    }
+
     final NodeContext node;
     final LinkRoom links;
     final CallWindows windows = new CallWindows();
@@ -42,6 +48,11 @@ final class SqsCalls {
     private Map<Long, List<SqsOperation>> restingByPartition = new LinkedHashMap<>();
     private long tick;
 
+    /** Clients' requests that have come since the node began to stop. */
+    private final List<Consumer<SqsAnswer>> heldForStop = new ArrayList<>();
+
+    private Phase phase = Phase.SERVING;
+
     SqsCalls(NodeContext node, LinkRoom links, BatchNumbers numbers) {
         this.node = node;
         this.links = links;
@@ -49,6 +60,13 @@ final class SqsCalls {
     }
 
     void begin(Topic topic, SqsDesk.Client client, SqsOperation.Order order, Consumer<SqsAnswer> done) {
+        if (phase != Phase.SERVING && !client.equals(THIS_NODE)) {
+            heldForStop.add(done);
+            if (phase == Phase.STOPPED) {
+                refuseHeld();
+            }
+            return;
+        }
         var operation = new SqsOperation(this, topic, client, order, done);
         open.add(operation);
         operation.tryNow();
@@ -131,6 +149,27 @@ final class SqsCalls {
     void retryResting(Topic topic) {
         if (restingByPartition.remove(topic.partitionId(0)) instanceof List<SqsOperation> due) {
             due.forEach(SqsOperation::tryNow);
+        }
+    }
+
+    void beginStop() {
+        phase = Phase.FINISHING;
+    }
+
+    /** Every client gets its answer now. */
+    void endStop() {
+        phase = Phase.STOPPED;
+        List.copyOf(open).forEach(SqsOperation::endForStop);
+        refuseHeld();
+    }
+
+    boolean hasStopped(SqsDesk.Client client) {
+        return phase == Phase.STOPPED && !client.equals(THIS_NODE);
+    }
+
+    private void refuseHeld() {
+        while (!heldForStop.isEmpty()) {
+            heldForStop.removeLast().accept(SqsAnswer.of(SqsResult.UNAVAILABLE));
         }
     }
 

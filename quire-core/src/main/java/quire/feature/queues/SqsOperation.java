@@ -93,6 +93,16 @@ final class SqsOperation {
         }
     }
 
+    /** This node's own requests go on, since they give messages back. */
+    void endForStop() {
+        if (calls.hasStopped(client)) {
+            if (awaited instanceof Attempt attempt) {
+                attempt.noteDoubt();
+            }
+            finish(SqsAnswer.of(SqsResult.UNAVAILABLE));
+        }
+    }
+
     void tryNow() {
         tryWith(null);
     }
@@ -103,7 +113,7 @@ final class SqsOperation {
         }
         Leader leader = calls.leaderOf(topic);
         SqsResult admission = client.admit();
-        if (isOverdue()) {
+        if (isOverdue() || calls.hasStopped(client)) {
             finish(SqsAnswer.of(lastRefusal));
         } else if (admission != SqsResult.OK) {
             take(SqsAnswer.of(admission));
@@ -252,7 +262,7 @@ final class SqsOperation {
             }
         }
 
-        private void noteDoubt() {
+        void noteDoubt() {
             if (isWithdrawable) {
                 call.end();
                 calls.receives.abandon(topic, call.id());

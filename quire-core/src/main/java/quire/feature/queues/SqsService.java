@@ -102,6 +102,17 @@ public final class SqsService implements SqsDesk {
         return call(topic, client, SqsOperation.Kind.CHANGE, SqsMessage.Purge::new);
     }
 
+    /** For the engine thread. Long polls end, the requests under way go on, and later ones wait for {@link #endStop}. */
+    public void beginStop() {
+        calls.beginStop();
+        polls.endWaits();
+    }
+
+    /** For the engine thread. It refuses clients' requests from now on, and withdraws the receives that are still under way. */
+    public void endStop() {
+        calls.endStop();
+    }
+
     /** For the engine thread. Whether the node could stop now, and leave no message hidden that it would have given back. */
     public boolean isIdle() {
         return calls.isIdle();

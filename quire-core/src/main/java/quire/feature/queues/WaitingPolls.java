@@ -98,6 +98,10 @@ final class WaitingPolls {
         }
     }
 
+    void endWaits() {
+        List.copyOf(byDeadline).forEach(LongPoll::endWait);
+    }
+
     private long nowMillis() {
         return Math.floorDiv(node.elapsedNanos(), 1_000_000);
     }
