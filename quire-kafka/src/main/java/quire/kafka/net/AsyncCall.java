@@ -30,7 +30,6 @@ final class AsyncCall {
     private static final int LARGE_REQUEST_BYTES = 16 << 10;
     private static final int LARGE_REPLY_BYTES = 1 << 20;
     private static final long MAX_REPLY_BYTES = Runtime.getRuntime().maxMemory() / 4;
-    private static final long MAX_TENANTS_REPLY_BYTES = MAX_REPLY_BYTES / 8;
     private static final int REPORTS_PER_SECOND = 1;
     private static final TokenBucket REPORTS = new TokenBucket(System.nanoTime());
 
@@ -114,7 +113,7 @@ final class AsyncCall {
         try {
             var sizes = new ObjectSerializationCache();
             int bytes = response.size(sizes, request.version());
-            if (bytes > (request.allowance().isTenants() ? MAX_TENANTS_REPLY_BYTES : MAX_REPLY_BYTES)) {
+            if (bytes > (request.allowance().isTenants() ? ReplyMemory.LARGEST_BYTES : MAX_REPLY_BYTES)) {
                 reply(errorReply(new ExcessiveRequestException(
                         "The reply would have %d bytes. Ask for less at a time.".formatted(bytes))));
             } else if (!request.isInBackground() && isTooMuchForNow(bytes)) {

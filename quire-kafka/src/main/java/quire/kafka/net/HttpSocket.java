@@ -2,6 +2,8 @@ package quire.kafka.net;
 
 import io.netty.channel.Channel;
 import java.net.InetAddress;
+import quire.kafka.net.share.ReplyPace;
+import quire.kafka.net.share.RequestPace;
 import quire.kafka.net.share.Shares;
 
 /**
@@ -13,6 +15,14 @@ public record HttpSocket(Channel channel, InetAddress client, Loop loop) {
 
     public Shares shares() {
         return loop.shares;
+    }
+
+    public RequestPace newRequestPace() {
+        return new RequestPace(loop::seconds, loop.config.limits().stallTimeout());
+    }
+
+    public ReplyPace newReplyPace() {
+        return new ReplyPace(channel, loop::seconds, loop.config.limits().stallTimeout());
     }
 
     /** @param change 1 as it opens, and -1 as it closes */

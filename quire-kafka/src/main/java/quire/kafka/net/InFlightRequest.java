@@ -336,6 +336,11 @@ public final class InFlightRequest {
         memory.release();
     }
 
+    /** For a request that makes more of what it was sent. */
+    public RequestMemory.Reservation memory() {
+        return memory;
+    }
+
     /** From here on it holds little, and nothing once its client has gone. */
     void waitForOtherClients() {
         waitsForOtherClients = true;

@@ -75,7 +75,12 @@ record RequestCost(ApiKeys key, int frameBytes, int items, int maxItems) {
         return REQUEST_BYTES
                 + copies * frameBytes
                 + (long) ITEM_BYTES * items
-                + (forTenant && cost.reply().isOpenEnded() ? OPEN_ENDED_BYTES : 0);
+                + margin(cost, forTenant);
+    }
+
+    /** The part of that which is for its reply. */
+    long margin(Cost cost, boolean forTenant) {
+        return forTenant && cost.reply().isOpenEnded() && !isExcessive() && key != ApiKeys.FETCH ? OPEN_ENDED_BYTES : 0;
     }
 
     /** The coordinator has the parsed request by then, and nothing else of it is kept. */

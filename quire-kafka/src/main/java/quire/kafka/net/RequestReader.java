@@ -109,10 +109,10 @@ final class RequestReader {
         if (whole && cost == null) {
             cost = measure();
         }
-        return memory.tryGrowTo(
-                cost == null
-                        ? RequestCost.memoryToRead(buffer.frameBytes())
-                        : cost.memoryToServe(route.cost(), connection.allowance.isTenants()));
+        boolean isTenants = connection.allowance.isTenants();
+        return cost == null
+                ? memory.tryGrowTo(RequestCost.memoryToRead(buffer.frameBytes()))
+                : memory.tryGrowTo(cost.memoryToServe(route.cost(), isTenants), cost.margin(route.cost(), isTenants));
     }
 
     private RequestCost measure() {
@@ -140,17 +140,9 @@ final class RequestReader {
         return hasReservation() ? buffer.missingBytes() : -1;
     }
 
-    boolean holdsMemoryThatOthersAwait() {
-        return memory != null && !memory.isEmpty() && memory.keepsOthersWaiting();
-    }
-
-    /** Other tenants may be the ones that wait, so a steady trickle is no excuse. */
-    boolean holdsOverdraftThatOthersAwait() {
-        return memory != null && memory.keepsOverdraftsWaiting();
-    }
-
-    boolean holdsTurnThatOthersAwait() {
-        return memory != null && memory.keepsHugeOnesWaiting();
+    /** For the frame at the front. */
+    RequestMemory.@Nullable Reservation memory() {
+        return memory;
     }
 
     /** Hands the frame at the front, which must be whole, to its endpoint. Its reservation passes to the exchange. */

@@ -3,7 +3,6 @@ package quire.kafka.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelOutboundBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.net.share.ReplyMemory;
+import quire.kafka.net.share.ReplyPace;
 import quire.pacing.TcpInfo;
 
 /** A connection's requests in the order that they came, and their replies on the way to the socket. */
@@ -21,21 +21,15 @@ final class ResponseQueue {
     private final Channel channel;
     private final Supplier<Optional<TcpInfo>> tcpInfo;
     private final Loop loop;
+    private final ReplyPace pace;
     private final Runnable onDrained;
     private final Deque<InFlightRequest> requests = new ArrayDeque<>(2);
     private ReplyMemory memory;
     private long expectedCount;
     private int finishedCount;
     private long encodedBytes;
-    private long bytesInSocket;
-    private long lastProgressSeconds;
     private boolean flushing;
     private boolean hasSentFirstByte;
-
-    /** For telling a slow reader from a stalled one. */
-    private long readingUntilSeconds;
-
-    private long unsentAtLastLook;
 
     /** @param onDrained called when the socket takes a write that it couldn't take at once */
     ResponseQueue(Channel channel, Loop loop, ReplyMemory memory, Runnable onDrained) {
@@ -44,6 +38,7 @@ final class ResponseQueue {
         this.tcpInfo = () -> TcpInfo.of(channel);
         this.loop = loop;
         this.onDrained = onDrained;
+        pace = new ReplyPace(channel, loop::seconds, loop.config.limits().stallTimeout());
     }
 
     void moveTo(ReplyMemory other) {
@@ -111,10 +106,7 @@ final class ResponseQueue {
     }
 
     private void send(ChannelFuture last, long bytes) {
-        if (bytesInSocket == 0) {
-            lastProgressSeconds = loop.seconds();
-        }
-        bytesInSocket += bytes;
+        pace.onWrite(bytes);
         loop.replySamples.onSending(tcpInfo, bytes);
         flushing = true;
         channel.flush();
@@ -127,10 +119,9 @@ final class ResponseQueue {
     }
 
     private void sent(long bytes) {
-        bytesInSocket -= bytes;
+        pace.onSent(bytes);
         charge(-bytes);
         loop.counters.bytesOut.add(bytes);
-        lastProgressSeconds = loop.seconds();
         if (!flushing) {
             onDrained.run();
         }
@@ -148,28 +139,15 @@ final class ResponseQueue {
     }
 
     boolean isBacklogged() {
-        return encodedBytes > BACKLOG_BYTES || (bytesInSocket > 0 && memory.isExhausted());
+        return encodedBytes > BACKLOG_BYTES || (pace.isWriting() && memory.isExhausted());
     }
 
     boolean isEmpty() {
-        return requests.isEmpty() && bytesInSocket == 0;
+        return requests.isEmpty() && !pace.isWriting();
     }
 
-    /** Asked once a second. How long the client has failed to read at this rate, which it can't do in advance. */
-    long secondsSlowerThan(int bytesPerSecond) {
-        readingUntilSeconds = Math.max(readingUntilSeconds, loop.seconds() - stalledSeconds());
-        // Netty tells in no other way how far it has got with a write.
-        if (bytesInSocket > 0 && channel.unsafe().outboundBuffer() instanceof ChannelOutboundBuffer buffer) {
-            long unsent = buffer.totalPendingWriteBytes() - buffer.currentProgress();
-            long earned = Math.max(0, unsentAtLastLook - unsent) / bytesPerSecond;
-            readingUntilSeconds = Math.min(loop.seconds(), readingUntilSeconds + earned);
-            unsentAtLastLook = unsent;
-        }
-        return loop.seconds() - readingUntilSeconds;
-    }
-
-    /** How long the client has left a write unfinished. */
-    long stalledSeconds() {
-        return bytesInSocket == 0 ? 0 : loop.seconds() - lastProgressSeconds;
+    /** Asked once a second. */
+    boolean isOverdue(boolean isMemoryExhausted) {
+        return pace.isOverdue(isMemoryExhausted);
     }
 }

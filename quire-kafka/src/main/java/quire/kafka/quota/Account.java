@@ -29,6 +29,12 @@ final class Account {
     /** The longest that one consumer's turn can take to pay. */
     private static final int TURNS_MILLIS = 20_000;
 
+    /** How far into debt settling jobs may take a tenant. It stays below the debt that would be forgiven. */
+    private static final int SETTLING_DEBT_MILLIS = 15_000;
+
+    /** The same for a large quota, since other tenants must not feel a burst. */
+    private static final long SETTLING_DEBT_REQUESTS = 10_000;
+
     /** Of the usual size, which is as much as one of the largest. */
     private static final int SEARCHED_BATCHES = 8;
 
@@ -185,6 +191,16 @@ final class Account {
     synchronized int searchWaitMillis() {
         boolean areTakingTurns = turnsEndNanos - clock.nanos() > 0;
         return Math.max(0, waitMillis(Quota.BYTES_OUT) - (areTakingTurns ? FetchHold.MAX_OVERDRAFT_MILLIS : 0));
+    }
+
+    int settlingWaitMillis() {
+        int millis = waitMillis(Quota.REQUESTS);
+        return millis == 0 ? 0 : Math.max(0, millis - settlingDebtMillis());
+    }
+
+    private synchronized int settlingDebtMillis() {
+        long perSecond = Math.max(1, meter(Quota.REQUESTS).perSecond(clock.nanos()));
+        return (int) Math.min(SETTLING_DEBT_MILLIS, 1000 * SETTLING_DEBT_REQUESTS / perSecond);
     }
 
     synchronized double millisToPayForRead(long bytes) {

@@ -257,6 +257,14 @@ public final class ConnectionAllowance {
         return Math.max(counted(forBytes, writer), counted(forRequests, own));
     }
 
+    /**
+     * For a request that settles jobs, and may come on any connection. Their locks are running, so it waits only for a deep debt. It
+     * adds to the debt, which keeps further jobs from being given out.
+     */
+    public int settlingWaitMillis() {
+        return own == null || accounts.areDebtsWaived() ? 0 : counted(own.settlingWaitMillis(), own);
+    }
+
     private static int counted(int waitMillis, @Nullable Account account) {
         if (waitMillis > 0 && account != null) {
             account.countWait(waitMillis);

@@ -36,8 +36,11 @@ final class BatchDispatcher {
     sealed interface Need {
         record Sync() implements Need {}
 
-        /** @param reading runs beside the loop, and returns how many bytes it inflated, for which the tenant pays */
-        record ReadAgain(int sentBytes, LongSupplier reading) implements Need {}
+        /**
+         * @param mostBytes of what the reading makes, which is kept until the write is answered
+         * @param reading runs beside the loop, and returns how many bytes it inflated, for which the tenant pays
+         */
+        record ReadAgain(PartitionWrite write, int sentBytes, long mostBytes, LongSupplier reading) implements Need {}
     }
 
     private final InFlightRequest inFlight;
@@ -118,11 +121,18 @@ final class BatchDispatcher {
         } else if (objection != null && write.wantsAnswer && BatchRules.concernsMessages(objection)) {
             int most = Math.max(1, MOST_MESSAGES_BLAMED / writes.size());
             return new Need.ReadAgain(
-                    batch.length(), () -> write.refuseMessages(batch.array(), objection, rules, nowMillis, most));
+                    write,
+                    batch.length(),
+                    (long) PartitionWrite.MEMORY_PER_BLAME * Math.min(most, batch.recordCount()),
+                    () -> write.refuseMessages(batch.array(), objection, rules, nowMillis, most));
         } else if (objection != null) {
             write.refuse(objection);
         } else if (rules.codec() instanceof CompressionType codec && !BatchRewriter.hasCodec(batch, codec)) {
-            return new Need.ReadAgain(batch.length(), () -> write.recompress(batch, codec, rules));
+            return new Need.ReadAgain(
+                    write,
+                    batch.length(),
+                    write.mostBytesIfRecompressed(batch, rules),
+                    () -> write.recompress(batch, codec, rules));
         } else if (InternalTopics.contains(topic.name())) {
             write.refuse(Errors.INVALID_TOPIC_EXCEPTION, "Clients may not write to an internal topic.");
         } else if (!locator.caller().isUnrestricted() && isProducerIdInvented(batch)) {

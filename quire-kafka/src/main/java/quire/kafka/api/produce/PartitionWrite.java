@@ -38,6 +38,9 @@ final class PartitionWrite implements Consumer<AppendResult> {
     private static final int FIRST_VERSION_WITH_HINTS = 10;
     private static final int FIRST_VERSION_WITH_ABORTABLE = 11;
 
+    /** For a message that is named in a refusal, with its reason and its part of the reply. */
+    static final int MEMORY_PER_BLAME = 256;
+
     final PartitionRef partition;
     final boolean wantsAnswer;
     final PartitionProduceResponse answer;
@@ -50,6 +53,7 @@ final class PartitionWrite implements Consumer<AppendResult> {
 
     private final ProduceCall call;
     private Errors error = Errors.NONE;
+    private long inflatedBytes;
     /** Null unless its producer is idempotent. */
     private Resends<PartitionRef>.@Nullable Arrival arrival;
 
@@ -93,8 +97,22 @@ final class PartitionWrite implements Consumer<AppendResult> {
 
     void validate(Inflation inflation) {
         if (batch != null) {
+            long before = inflation.inflatedBytes();
             contents = BatchValidator.validate(batch, inflation, newDigest(batch));
+            inflatedBytes = inflation.inflatedBytes() - before;
         }
+    }
+
+    /** No codec makes records a quarter larger than they are. */
+    long mostBytesIfRecompressed(BatchBytes sent, BatchRules rules) {
+        return Math.min(rules.maxBytes(), (sent.length() + inflatedBytes) * 5 / 4);
+    }
+
+    /** What it keeps besides the request's own bytes, once its batch has been read again. */
+    long madeBytes() {
+        return batch != null
+                ? batch.length()
+                : (long) MEMORY_PER_BLAME * answer.recordErrors().size();
     }
 
     /** Returns how many bytes its records have. */

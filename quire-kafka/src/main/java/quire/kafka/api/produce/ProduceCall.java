@@ -19,6 +19,7 @@ import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.compat.ClientProfile;
 import quire.kafka.net.InFlightRequest;
+import quire.kafka.net.share.RequestMemory;
 import quire.model.codec.Lender;
 import quire.model.entry.BatchBytes;
 import quire.model.metadata.Topic;
@@ -62,6 +63,12 @@ final class ProduceCall {
     private final BatchDispatcher dispatcher;
     private Stage stage = Stage.CONFIRM_CLIENT;
     private boolean holdingOthers;
+
+    /** Of its memory, what is for the batches that it has recompressed and the engine may still hold. */
+    private long madeBytes;
+
+    /** Null unless it waits for its appends so far, and has more to make. */
+    private @Nullable Runnable afterAppends;
 
     /** @param owner of the request's buffer. A batch that it won't lend is copied. */
     ProduceCall(
@@ -235,11 +242,29 @@ final class ProduceCall {
                         inFlight.loop()));
     }
 
+    /** A small request can inflate to any size, so what it makes is reserved first, and only a batch's worth is kept at a time. */
     private void readAgain(Need.ReadAgain need, Runnable then) {
-        inFlight.inspect(() -> {
-            inFlight.allowance().chargeInflation(need.reading().getAsLong(), need.sentBytes());
-            inFlight.loop().execute(then);
-        });
+        RequestMemory.Reservation memory = inFlight.memory();
+        if (madeBytes > 0 && madeBytes + need.mostBytes() > BatchBytes.MAX_BYTES) {
+            afterAppends = () -> {
+                memory.releaseBeyond(memory.bytes() - madeBytes);
+                madeBytes = 0;
+                readAgain(need, then);
+            };
+            appendEnded();
+            return;
+        }
+        long heldBytes = memory.bytes();
+        memory.growTo(
+                heldBytes + need.mostBytes(),
+                () -> inFlight.inspect(() -> {
+                    inFlight.allowance().chargeInflation(need.reading().getAsLong(), need.sentBytes());
+                    inFlight.loop().execute(() -> {
+                        memory.releaseBeyond(heldBytes + need.write().madeBytes());
+                        madeBytes += Math.max(0, memory.bytes() - heldBytes);
+                        then.run();
+                    });
+                }));
     }
 
     private boolean awaitResults() {
@@ -276,7 +301,17 @@ final class ProduceCall {
     /** On any thread. */
     void appendEnded() {
         if (unfinished.decrementAndGet() == 0) {
-            inFlight.loop().execute(inFlight.guarded(this::answer));
+            inFlight.loop().execute(inFlight.guarded(this::onAppendsEnded));
+        }
+    }
+
+    private void onAppendsEnded() {
+        if (afterAppends instanceof Runnable next) {
+            afterAppends = null;
+            unfinished.incrementAndGet();
+            next.run();
+        } else {
+            answer();
         }
     }
 

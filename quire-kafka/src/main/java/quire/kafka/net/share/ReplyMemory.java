@@ -8,6 +8,9 @@ public final class ReplyMemory extends FetchMemory {
     /** A reply this small is sent even when the share is exhausted. */
     public static final int LIGHT_BYTES = 32 << 10;
 
+    /** Of one reply to a tenant, on any port. */
+    public static final long LARGEST_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
     private static final int LEAST_BYTES = 256 << 10;
     private static final int MOST_PER_REPLY = 8 << 20;
 

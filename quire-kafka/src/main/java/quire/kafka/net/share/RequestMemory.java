@@ -18,6 +18,9 @@ public final class RequestMemory extends MemoryShare<RequestMemory.Reservation> 
     private final String caller;
     private boolean isOverdrawn;
 
+    /** The one request that has been let in without its margin. */
+    private @Nullable Reservation withoutMargin;
+
     /** @param tenant null for the share of one connection that no tenant has logged in on */
     RequestMemory(MemoryPool pool, @Nullable String tenant) {
         super(pool);
@@ -40,18 +43,20 @@ public final class RequestMemory extends MemoryShare<RequestMemory.Reservation> 
 
     @Override
     void callNext() {
-        if (!line.isEmpty() && (line.getFirst().fits() || line.getFirst().mayOverdraw())) {
+        if (!line.isEmpty() && line.getFirst().mayGrow()) {
             line.getFirst().retry.run();
         }
     }
 
     /** The memory for one request. It starts empty. */
     public final class Reservation {
-        private final Runnable retry;
+        private Runnable retry;
         private long bytes;
         private long wanted;
+        private long margin;
         private boolean isOverdraft;
         private boolean isHuge;
+        private boolean isBeingServed;
 
         private Reservation(Runnable retry) {
             this.retry = retry;
@@ -69,12 +74,24 @@ public final class RequestMemory extends MemoryShare<RequestMemory.Reservation> 
 
         /** If it refuses, the reservation waits in line until it is tried again or released. */
         public boolean tryGrowTo(long total) {
+            return tryGrowTo(total, 0);
+        }
+
+        /**
+         * @param itsMargin the part of the total that is for a reply which may be large. One small request at a time goes without, or a
+         *     quiet tenant's Metadata request would wait behind all the large questions of a crowd.
+         */
+        public boolean tryGrowTo(long total, long itsMargin) {
             if (total <= bytes) {
                 return true;
             }
             wanted = total;
+            margin = itsMargin;
             if (isOverdraft || fits()) {
                 resize(total, isOverdraft);
+            } else if (fitsWithoutMargin()) {
+                withoutMargin = this;
+                resize(total - margin, false);
             } else if (mayOverdraw()) {
                 resize(total, true);
             } else {
@@ -85,7 +102,25 @@ public final class RequestMemory extends MemoryShare<RequestMemory.Reservation> 
             return true;
         }
 
-        /** For a request that may now wait for long, and so mustn't remain an overdraft. */
+        /** For a request that is being served, and is about to make more of what it was sent. The task runs once that is reserved. */
+        public void growTo(long total, Runnable then) {
+            isBeingServed = true;
+            retry = () -> growTo(total, then);
+            if (tryGrowTo(total)) {
+                then.run();
+            }
+        }
+
+        public long bytes() {
+            return bytes;
+        }
+
+        /** An overdraft remains one, or any number of them could get in, one after another. */
+        public void releaseBeyond(long total) {
+            resize(Math.min(bytes, total), isOverdraft);
+        }
+
+        /** For a request that may now wait for long, and so mustn't remain an overdraft. Something else must bound what it keeps. */
         public void shrinkTo(long total) {
             resize(Math.min(bytes, total), false);
         }
@@ -99,31 +134,45 @@ public final class RequestMemory extends MemoryShare<RequestMemory.Reservation> 
         }
 
         public void release() {
+            if (withoutMargin == this) {
+                withoutMargin = null;
+            }
             resize(0, false);
             stopWaiting();
         }
 
         /** Whether it matters to others how long this request's client takes to send it. */
-        public boolean keepsOthersWaiting() {
+        boolean keepsOthersWaiting() {
             return isTenants
                     ? !line.isEmpty() || keepsOverdraftsWaiting() || keepsHugeOnesWaiting()
                     : pool.waiters.get() > 0;
         }
 
-        public boolean keepsOverdraftsWaiting() {
+        boolean keepsOverdraftsWaiting() {
             return isTenants && isOverdraft && pool.areOverdraftsAwaited();
         }
 
-        public boolean keepsHugeOnesWaiting() {
+        boolean keepsHugeOnesWaiting() {
             return isHuge && pool.huge.isAnyWaiting();
         }
 
         private void waitInLine() {
             // A connection that waits for its own earlier requests is attended when they finish.
-            if (isTenants || held() == bytes) {
+            if (isTenants || isBeingServed || held() == bytes) {
                 // Those in line may be waiting for the very memory that this one holds already.
                 enqueue(this, bytes > 0);
             }
+        }
+
+        private boolean mayGrow() {
+            return fits() || fitsWithoutMargin() || mayOverdraw();
+        }
+
+        private boolean fitsWithoutMargin() {
+            return margin > 0
+                    && withoutMargin == null
+                    && held() - bytes + wanted - margin <= SMALL_BYTES
+                    && !pool.isSwamped();
         }
 
         private boolean fits() {

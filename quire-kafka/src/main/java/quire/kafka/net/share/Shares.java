@@ -22,6 +22,7 @@ public final class Shares {
 
     private final MemoryPool messages;
     private final MemoryPool questions;
+    private final MemoryPool unproved;
     private final MemoryPool replies;
     private final MemoryPool diskReads;
     private final Executor threads;
@@ -29,6 +30,7 @@ public final class Shares {
     private final Executor afterOthers;
     private final Map<String, Member> byTenant = new HashMap<>();
     private final Leftovers leftovers = new Leftovers();
+    private final RequestMemory commonUnproved;
     private final ReplyMemory commonReplies;
     private final DiskReadMemory commonDiskReads;
     private final SideQueue commonBackground;
@@ -47,6 +49,8 @@ public final class Shares {
         this.clock = clock;
         messages = new MemoryPool(memoryBytes, loop, huge);
         questions = new MemoryPool(memoryBytes / 2, loop, huge);
+        unproved = new MemoryPool(memoryBytes / 2, loop, huge);
+        commonUnproved = new RequestMemory(unproved, null);
         replies = new MemoryPool(memoryBytes, loop, huge);
         diskReads = new MemoryPool(memoryBytes / 2, loop, huge);
         commonReplies = new ReplyMemory(replies, false);
@@ -61,6 +65,7 @@ public final class Shares {
             return new Share(
                     new RequestMemory(messages, null),
                     new RequestMemory(questions, null),
+                    commonUnproved,
                     commonReplies,
                     commonDiskReads,
                     commonBackground,
@@ -77,6 +82,7 @@ public final class Shares {
         return new Member(new Share(
                 new RequestMemory(messages, tenant),
                 new RequestMemory(questions, tenant),
+                new RequestMemory(unproved, tenant),
                 new ReplyMemory(replies, true),
                 new DiskReadMemory(diskReads, true),
                 new SideQueue(threads, clock),
@@ -106,7 +112,7 @@ public final class Shares {
     }
 
     public long requestBytes() {
-        return messages.used.get() + questions.used.get();
+        return messages.used.get() + questions.used.get() + unproved.used.get();
     }
 
     public long replyBytes() {
@@ -114,6 +120,6 @@ public final class Shares {
     }
 
     public long waitingRequests() {
-        return messages.waiters.get() + questions.waiters.get();
+        return messages.waiters.get() + questions.waiters.get() + unproved.waiters.get();
     }
 }
