@@ -35,12 +35,17 @@ public record GroupSeek(
             String topic, int partition, @Nullable Long from, long to) {}
 
     public List<Move> run(Admin admin, ClientFactory clients) throws InterruptedException {
+        return run(admin, clients, () -> {});
+    }
+
+    /** @param requireWanted throws if whoever asked has given up. It is run before the commit, and for as long as that is being tried. */
+    public List<Move> run(Admin admin, ClientFactory clients, Runnable requireWanted) throws InterruptedException {
         try (var calls = new GroupCalls(admin, clients)) {
-            return run(admin, calls);
+            return run(admin, calls, requireWanted);
         }
     }
 
-    private List<Move> run(Admin admin, GroupCalls calls) throws InterruptedException {
+    private List<Move> run(Admin admin, GroupCalls calls, Runnable requireWanted) throws InterruptedException {
         var commits = calls.commits(group);
         Map<TopicPartition, Long> committed = Offsets.of(commits);
         var moves = new ArrayList<Move>();
@@ -70,7 +75,8 @@ public record GroupSeek(
             requireNoMembers(calls);
         } else if (!dryRun) {
             try {
-                Answers.await(admin.alterConsumerGroupOffsets(group, offsets).all());
+                requireWanted.run();
+                Answers.await(admin.alterConsumerGroupOffsets(group, offsets).all(), requireWanted);
             } catch (UnknownMemberIdException e) {
                 throw GroupDetails.stillActive(group);
             }

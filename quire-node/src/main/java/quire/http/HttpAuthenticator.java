@@ -46,7 +46,7 @@ public final class HttpAuthenticator {
     static final String LOG_IN = "POST /api/session";
     static final String LOG_OUT = "POST /api/session/end";
 
-    private static final Set<String> FOR_TENANTS = Set.of(
+    public static final Set<String> FOR_TENANTS = Set.of(
             LOG_IN,
             LOG_OUT,
             "GET /api/session",

@@ -19,13 +19,16 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.http.client.ApiClient;
 import quire.input.InputException;
+import quire.kafka.Caller;
 import quire.model.WatchedFuture;
 import quire.pacing.LateBytes;
 import quire.pacing.SocketCancellation;
+import quire.security.admission.UnauthenticatedConnection;
 
 /** One connection, which carries one request. They are too few for keeping connections to be worth its rules. */
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
@@ -36,9 +39,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     private final NodeView node;
     private final HttpRoutes routes;
     private final HttpAuthenticator authenticator;
-    private final LateBytes lateBytes = new LateBytes(System.nanoTime());
+    private final UnsentAnswers answers;
 
-    HttpConnection(NodeView node, HttpRoutes routes, HttpAuthenticator authenticator) {
+    /** Null unless a tenant has logged in. */
+    private volatile @Nullable String tenant;
+
+    HttpConnection(NodeView node, HttpRoutes routes, HttpAuthenticator authenticator, UnsentAnswers answers) {
+        this.answers = answers;
         this.node = node;
         this.routes = routes;
         this.authenticator = authenticator;
@@ -54,6 +61,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
         long now = System.nanoTime();
+        var lateBytes =
+                new LateBytes(UnauthenticatedConnection.on(context.channel()).acceptedNanos());
         lateBytes.arrived(now, false);
         int waitMillis = request.method().equals(HttpMethod.POST) ? lateBytes.millisInDoubt(now) : 0;
         if (waitMillis == 0) {
@@ -67,18 +76,34 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     private void serve(ChannelHandlerContext context, FullHttpRequest request) {
         boolean wantsBody = !request.method().equals(HttpMethod.HEAD);
+        boolean isPost = request.method().equals(HttpMethod.POST);
         // The console has a form of its own, and a browser must not ask for a password as well.
         boolean isFromAScript = request.headers().contains("Sec-Fetch-Dest", "empty", false);
         var _ = WatchedFuture.completedFuture(request)
                 .thenCompose(asked -> answer(asked, context))
                 .exceptionally(HttpConnection::explain)
                 // On the loop, which refuses it if the node is stopping.
-                .thenAcceptAsync(response -> send(response, wantsBody, isFromAScript, context), context.executor())
+                .thenAcceptAsync(
+                        response -> send(
+                                wantsBody ? held(response, isPost, context) : response,
+                                wantsBody,
+                                isFromAScript,
+                                context),
+                        context.executor())
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         context.close();
                     }
                 });
+    }
+
+    private Response held(Response response, boolean isPost, ChannelHandlerContext context) {
+        return !(tenant instanceof String owner)
+                        || answers.tryHold(owner, context.channel(), response.body().length, !isPost)
+                ? response
+                : Response.text(
+                        ApiException.TOO_MANY_REQUESTS,
+                        "this node's memory for answers is full of ones that haven't been read; try again");
     }
 
     @Override
@@ -113,6 +138,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             return authenticator
                     .check(context.channel(), method, path, request.headers(), work)
                     .thenCompose(pass -> {
+                        tenant = pass.caller().tenant();
                         if (!isForUs) {
                             throw new ApiException(ApiException.MISDIRECTED, "that is meant for another node");
                         }
@@ -123,14 +149,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
                                         body,
                                         pass,
                                         new SocketCancellation(context.channel())))
-                                .thenApply(response -> pass.caller().isCurrent()
-                                        ? response
-                                        : Response.text(ApiException.UNAUTHORIZED, "the tenant has been deleted"));
+                                .thenApply(response -> unlessEnded(pass.caller(), response));
                     })
                     .whenComplete((_, _) -> work.complete(true));
         } catch (IllegalArgumentException e) {
             throw new ApiException(ApiException.BAD_REQUEST, "the URL is malformed");
         }
+    }
+
+    /** Its work may have caught up with a revocation that this node hadn't heard of. */
+    private static Response unlessEnded(Caller caller, Response response) {
+        if (!caller.isCurrent()) {
+            return Response.text(ApiException.UNAUTHORIZED, "the tenant has been deleted");
+        }
+        return caller.tenant() != null && caller.isRevoked()
+                ? Response.text(ApiException.UNAUTHORIZED, "the login has been revoked, or its tenant suspended")
+                : response;
     }
 
     private static Response explain(Throwable thrown) {

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import quire.broker.ServingState;
 import quire.http.admin.BucketRoutes;
@@ -79,7 +80,11 @@ final class HttpRoutes {
     private final Semaphore reports = new Semaphore(REPORTS_AT_ONCE);
     private final Semaphore surveys = new Semaphore(SURVEYS_AT_ONCE, true);
 
-    HttpRoutes(NodeView node) {
+    private final LongSupplier unsentBytes;
+
+    /** @param unsentBytes of the port's answers */
+    HttpRoutes(NodeView node, LongSupplier unsentBytes) {
+        this.unsentBytes = unsentBytes;
         this.node = node;
         this.health = new HealthChecks(() -> NodeStatusReport.brief(node));
         this.orders = new OperatorCommands(node);
@@ -128,7 +133,9 @@ final class HttpRoutes {
                         : health.report()
                                 .thenApply(report -> serving(report.engine().standing())));
         table.add("GET /health/ready?*", _ -> health.report().thenApply(HttpRoutes::readiness));
-        table.add("GET /metrics?*", _ -> slowly(() -> Metrics.scrape(report(), node, inventory)));
+        table.add(
+                "GET /metrics?*",
+                _ -> slowly(() -> Metrics.scrape(report(), node, inventory, unsentBytes.getAsLong())));
         table.add(
                 "GET /api/node?links",
                 request -> within(reports, () -> Response.json(NodeStatusReport.take(node, request.flag("links")))));
@@ -287,6 +294,9 @@ final class HttpRoutes {
     private RouteTable.Handler forConsole(Function<Request, Response> work) {
         return request -> within(request.pass().caller().isUnrestricted() ? slowRequests : tenantsRequests, () -> {
             try {
+                if (request.pass().caller().tenant() != null && node.broker().hasJustWoken()) {
+                    var _ = node.syncedCatalog();
+                }
                 return work.apply(request);
             } catch (ApiException e) {
                 throw e.withoutCommands();
@@ -381,9 +391,7 @@ final class HttpRoutes {
         if (!self.quorum().needsOperator() && node.broker().sync().join()) {
             throw new ApiException(ApiException.CONFLICT, "a controller is at work, so there is no loss to accept");
         }
-        if (request.cancellation().isGone()) {
-            throw new ApiException(ApiException.UNAVAILABLE, "its caller had gone");
-        }
+        request.requireCaller();
         long takeOver = request.has("cluster-id") ? request.longNumber("cluster-id") : 0;
         if (!node.acceptControllerLoss(takeOver)) {
             throw new ApiException(

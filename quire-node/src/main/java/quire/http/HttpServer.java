@@ -41,7 +41,8 @@ public final class HttpServer implements AutoCloseable {
      */
     public HttpServer(String bindHost, int number, Collection<String> names, Set<InetAddress> frontDoors, NodeView node)
             throws IOException {
-        var routes = new HttpRoutes(node);
+        var answers = new UnsentAnswers(loop);
+        var routes = new HttpRoutes(node, answers::heldBytes);
         authenticator = new HttpAuthenticator(node, new HostCheck(names, node.tls()), frontDoors, this::recognise);
         try {
             port = new GuardedPort(
@@ -53,7 +54,7 @@ public final class HttpServer implements AutoCloseable {
                             .addLast(new FirstRequestDecoder(), new HttpResponseEncoder())
                             .addLast(
                                     new HttpObjectAggregator(MAX_BODY_BYTES),
-                                    new HttpConnection(node, routes, authenticator)));
+                                    new HttpConnection(node, routes, authenticator, answers)));
         } catch (IOException e) {
             loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
             throw new IOException("can't listen for HTTP on " + bindHost + ":" + number + ": " + e.getMessage(), e);

@@ -28,6 +28,13 @@ public record Request(
         throw new ApiException(ApiException.BAD_REQUEST, name + " must be either true or false");
     }
 
+    /** For a change, which could undo a later one if its caller had given up on it. */
+    public void requireCaller() {
+        if (cancellation.isGone()) {
+            throw new ApiException(ApiException.UNAVAILABLE, "its caller had gone");
+        }
+    }
+
     public <T> T json(Class<T> type) {
         return Json.readRequest(path, body, type);
     }

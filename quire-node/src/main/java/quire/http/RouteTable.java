@@ -64,6 +64,9 @@ final class RouteTable {
             throw new ApiException(
                     ApiException.BAD_REQUEST, request.path() + " takes no body; its parameters go in the URL");
         }
+        if (request.method().equals("POST")) {
+            request.requireCaller();
+        }
         return route.handler.apply(request);
     }
 }

@@ -14,10 +14,12 @@ class BusyRoutesTest {
     private final CompletableFuture<Object> over = new CompletableFuture<>();
 
     /** Its requests wait for the end of the test. Each has a virtual thread. */
-    private final HttpRoutes routes = new HttpRoutes((NodeView) Proxy.newProxyInstance(
-            NodeView.class.getClassLoader(),
-            new Class<?>[] {NodeView.class},
-            (_, _, _) -> Thread.currentThread().isVirtual() ? over.join() : null));
+    private final HttpRoutes routes = new HttpRoutes(
+            (NodeView) Proxy.newProxyInstance(
+                    NodeView.class.getClassLoader(),
+                    new Class<?>[] {NodeView.class},
+                    (_, _, _) -> Thread.currentThread().isVirtual() ? over.join() : null),
+            () -> 0);
 
     @AfterEach
     void release() {

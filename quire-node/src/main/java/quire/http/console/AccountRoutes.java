@@ -26,7 +26,7 @@ import quire.security.AccessKeys;
 import quire.security.Tls;
 
 /** What a tenant may know of itself, and an operator of any. Calls block. */
-public record AccountRoutes(NodeView node, UsageRoutes usage, TenantInventories inventories) {
+public record AccountRoutes(NodeView node, UsageRoutes usage, TenantInventories inventories, LargeReads largeScrapes) {
     private static final int REFUSALS_SHOWN = 50;
 
     public AccountRoutes(NodeView node, UsageRoutes usage) {
@@ -37,7 +37,8 @@ public record AccountRoutes(NodeView node, UsageRoutes usage, TenantInventories 
                         () -> node.broker().cluster().catalog().tenants(),
                         tenant -> Inventory.take(node, tenant, Caller.ANYONE),
                         () -> Inventory.take(node, null, Caller.ANYONE),
-                        System::nanoTime));
+                        System::nanoTime),
+                new LargeReads(1, "fetching many metrics"));
     }
 
     /**
@@ -78,8 +79,10 @@ public record AccountRoutes(NodeView node, UsageRoutes usage, TenantInventories 
         String tenant = tenantOf(request);
         // A right may just have been taken away.
         var _ = node.syncedCatalog();
-        return TenantMetrics.scrape(
-                inventories.covering(tenant), tenant, request.pass().caller());
+        try (LargeReads.Turn turn = largeScrapes.turnFor(request.pass().caller().tenant())) {
+            return TenantMetrics.scrape(
+                    inventories.covering(tenant), tenant, request.pass().caller(), turn::take);
+        }
     }
 
     /** Without the bills of earlier tenants of that name. */

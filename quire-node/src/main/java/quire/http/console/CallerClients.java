@@ -29,7 +29,9 @@ public final class CallerClients {
     private final NodeView node;
     private final SharedAnswer<Inventory> everything;
     private final SharedAnswer<String> publicCertificates;
-    private final LargeReads largeReads = new LargeReads();
+
+    /** Each may hold some tens of megabytes: a batch and its decompressors, or a reply about a group. */
+    private final LargeReads largeReads = new LargeReads(3, "reading messages, or a large group,");
 
     public CallerClients(NodeView node, SharedAnswer<Inventory> everything) {
         this.node = node;

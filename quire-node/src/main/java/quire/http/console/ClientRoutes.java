@@ -149,7 +149,7 @@ public final class ClientRoutes {
                     && !caller.mayOnGroup(AclOperation.READ, caller.namespace().toFull(seek.group()))) {
                 throw GroupAuthorizationException.forGroupId(seek.group());
             }
-            List<GroupSeek.Move> moves = seek.run(admin, clients);
+            List<GroupSeek.Move> moves = seek.run(admin, clients, request::requireCaller);
             kafka.noteChange(request, "SeekGroup " + seek.group() + " to " + seek.place());
             return moves;
         });

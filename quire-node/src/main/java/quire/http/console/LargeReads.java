@@ -10,13 +10,17 @@ import quire.http.ApiException;
 
 /** Lets only a few of the console's requests hold much memory at once, and one for each tenant. Any thread may call it. */
 final class LargeReads {
-    /** Each may hold some tens of megabytes: a batch and its decompressors, or a reply about a group. */
-    private static final int AT_ONCE = 3;
-
     private static final Duration PATIENCE = Duration.ofSeconds(8);
 
     private final Set<String> readingTenants = ConcurrentHashMap.newKeySet();
-    private final Semaphore turns = new Semaphore(AT_ONCE, true);
+    private final Semaphore turns;
+    private final String activity;
+
+    /** @param activity what the requests are doing, for a refusal */
+    LargeReads(int atOnce, String activity) {
+        this.turns = new Semaphore(atOnce, true);
+        this.activity = activity;
+    }
 
     /** @param tenant null for an operator */
     Turn turnFor(@Nullable String tenant) {
@@ -38,7 +42,7 @@ final class LargeReads {
             if (!isQueued && tenant != null && !readingTenants.add(tenant)) {
                 throw new ApiException(
                         ApiException.TOO_MANY_REQUESTS,
-                        "this tenant is reading messages, or a large group, through this node already; try again");
+                        "this tenant is " + activity + " through this node already; try again");
             }
             isQueued = true;
             try {
@@ -48,7 +52,7 @@ final class LargeReads {
             }
             if (!isTaken) {
                 throw new ApiException(
-                        ApiException.UNAVAILABLE, "too many are reading messages through this node; try again");
+                        ApiException.UNAVAILABLE, "too many are " + activity + " through this node; try again");
             }
         }
 

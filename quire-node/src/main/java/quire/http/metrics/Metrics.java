@@ -48,11 +48,12 @@ public final class Metrics {
 
     private Metrics() {}
 
-    public static Response scrape(NodeStatusReport report, NodeView node, SharedAnswer<Inventory> inventory) {
+    public static Response scrape(
+            NodeStatusReport report, NodeView node, SharedAnswer<Inventory> inventory, long unsentHttpBytes) {
         ClusterState cluster = node.broker().cluster();
         var metrics = new Metrics();
         metrics.node(report);
-        metrics.clients(node.clients());
+        metrics.clients(node.clients(), unsentHttpBytes);
         metrics.groups(node.groups());
         metrics.queues(node.broker().service(QueueService.class).counters());
         metrics.traffic(report.engine());
@@ -159,7 +160,7 @@ public final class Metrics {
                 "Dead letters whose write failed, and is tried again.");
     }
 
-    private void clients(KafkaStats clients) {
+    private void clients(KafkaStats clients, long unsentHttpBytes) {
         out.gauge("quire.client.connections", clients.connections(), "Open connections from Kafka clients.");
         out.gauge(
                 "quire.client.paused.connections", clients.pausedConnections(), "Waiting for memory that others hold.");
@@ -173,7 +174,7 @@ public final class Metrics {
         out.counter("quire.client.bytes", clients.bytesOut(), moved, "direction", "out");
         String held = "Memory charged for requests being served and replies being sent.";
         out.gauge("quire.client.held.bytes", clients.heldRequestBytes(), held, "purpose", "requests");
-        out.gauge("quire.client.held.bytes", clients.heldReplyBytes(), held, "purpose", "replies");
+        out.gauge("quire.client.held.bytes", clients.heldReplyBytes() + unsentHttpBytes, held, "purpose", "replies");
     }
 
     private void traffic(BrokerStatus engine) {

@@ -7,7 +7,9 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
-import java.nio.charset.StandardCharsets;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import quire.http.Response;
 import quire.model.Histogram;
 
@@ -57,10 +59,11 @@ final class Scrape {
 
     Response finish() {
         try {
-            return new Response(
-                    Response.OK,
-                    "text/plain; version=0.0.4; charset=utf-8",
-                    registry.scrape().getBytes(StandardCharsets.UTF_8));
+            var text = new ByteArrayOutputStream();
+            registry.scrape(text);
+            return new Response(Response.OK, "text/plain; version=0.0.4; charset=utf-8", text.toByteArray());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         } finally {
             registry.close();
         }
