@@ -71,9 +71,7 @@ public final class Logins {
                 Audit.refusal(claim.name(), from.getHostAddress(), "log in", "the tenant is suspended");
                 return Verdict.SUSPENDED;
             }
-            if (recent.isNews(claim.name(), from, System.nanoTime())) {
-                Audit.record(claim.name(), from.getHostAddress(), "log in", "done");
-            }
+            recent.record(claim.name(), from, "log in");
             return Verdict.ACCEPTED;
         }
         failures.record(from, claim.name(), System.nanoTime());

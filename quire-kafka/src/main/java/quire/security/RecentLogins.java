@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Picks the logins that the audit log tells of, since clients reconnect all day and each HTTP request logs in. */
-final class RecentLogins {
+public final class RecentLogins {
     private static final long REPEAT_AFTER_NANOS = TimeUnit.MINUTES.toNanos(10);
     private static final int MAX_REMEMBERED = 50_000;
 
@@ -17,6 +17,13 @@ final class RecentLogins {
     private record Told(long sinceNanos, LongSet networks) {}
 
     private final LinkedHashMap<String, Told> byLogin = new LinkedHashMap<>();
+
+    /** For a login that has succeeded. */
+    public void record(String login, InetAddress from, String action) {
+        if (isNews(login, from, System.nanoTime())) {
+            Audit.record(login, from.getHostAddress(), action, "done");
+        }
+    }
 
     synchronized boolean isNews(String login, InetAddress from, long nowNanos) {
         Told told = byLogin.get(login);

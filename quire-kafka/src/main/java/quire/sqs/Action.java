@@ -11,7 +11,16 @@ record Action(Kind kind, Preparation preparation) {
         SENDS,
         /** It goes into the audit log. */
         ADMINISTERS,
-        OTHER
+        /** It ends a job whose time is running, so it goes ahead of a debt. So does the next. */
+        DELETES,
+        /** It replaces a message's visibility timeout. */
+        HIDES,
+        OTHER;
+
+        /** Whether it could undo a later request, if it took effect after its client had given up on it. */
+        boolean isHarmfulIfLate() {
+            return this == ADMINISTERS || this == HIDES;
+        }
     }
 
     interface Preparation {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.InetAddress;
 import java.security.MessageDigest;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.Caller;
 import quire.kafka.FrontEndClock;
@@ -16,15 +17,12 @@ import quire.security.AccessKey;
 import quire.security.AccessKeys;
 import quire.security.Tls;
 
-/**
- * Says whose one connection's requests are. Each has its own key. A signature can be checked only after the body, but a key's id can't
- * be guessed, so that alone lets a body be read at its tenant's cost. For the connection's loop.
- */
+/** Says whose one connection's requests claim to be, and checks that. Each has its own key. For the connection's loop. */
 final class Authenticator {
     private static final String DEFAULT_REGION = "us-east-1";
 
-    /** @param check is given the body on any thread, and throws if the signature is wrong */
-    record Identity(Caller caller, String tenant, String region, Consumer<byte[]> check) {}
+    /** @param check is given the body's hash on any thread, and throws if the signature is wrong */
+    record Identity(Caller caller, String tenant, String region, Consumer<Supplier<String>> check) {}
 
     /** What takes eight HMACs to work out. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -71,8 +69,8 @@ final class Authenticator {
         if (!(latest instanceof KnownKey key) || key.caller.isRevoked()) {
             return null;
         }
-        return new Identity(key.caller, key.tenant, signature.region(), body -> {
-            if (!signature.matches(head, body, key.signingKey)) {
+        return new Identity(key.caller, key.tenant, signature.region(), bodyHash -> {
+            if (!signature.matches(head, bodyHash.get(), key.signingKey)) {
                 throw SqsError.SIGNATURE_DOES_NOT_MATCH.because(
                         "The signature isn't the one that this key's secret gives.");
             }

@@ -8,7 +8,7 @@ import java.util.HexFormat;
 /** Hashes in lower-case hex. Any thread may call it. */
 final class Digests {
     private static final ThreadLocal<MessageDigest> MD5 = ThreadLocal.withInitial(() -> named("MD5"));
-    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(() -> named("SHA-256"));
+    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Digests::newSha256);
 
     private Digests() {}
 
@@ -18,6 +18,10 @@ final class Digests {
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every JDK has " + algorithm, e);
         }
+    }
+
+    static MessageDigest newSha256() {
+        return named("SHA-256");
     }
 
     /** The buffer stays as it is. */

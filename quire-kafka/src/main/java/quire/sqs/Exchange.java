@@ -2,172 +2,150 @@ package quire.sqs;
 
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.LastHttpContent;
-import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.IntSupplier;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.net.Loop;
 import quire.kafka.net.share.LoopTime;
 import quire.kafka.net.share.RequestMemory;
-import quire.kafka.quota.ConnectionAllowance;
+import quire.model.WatchedFuture;
 
 /** One request, from its head to its reply. For the connection's loop. */
 final class Exchange {
-    /** For the body, its parsed text, and the messages that are made of that. */
-    private static final int MEMORY_PER_BYTE = 3;
-
-    private static final int LEAST_MEMORY_BYTES = 4 << 10;
-
-    /** Only a send can be larger, so it waits for its tenant's quota on bytes before it takes any memory. */
-    private static final int LARGEST_BUT_SENDS_BYTES = 16 << 10;
-
-    /** Well within SDKs' timeouts, even with a long poll after it. */
-    private static final long QUOTA_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(8);
-
-    /** How long a body may take while others wait for the memory that it has been promised. */
-    private static final int CROWDED_STALL_SECONDS = 5;
-
-    /** A TLS record costs much the same however little it holds, so a body may come in only so many pieces. */
-    private static final int FREE_PIECES = 256;
-
-    private static final int BYTES_PER_FURTHER_PIECE = 256;
-
     private enum State {
         /** It waits for a controller's word, a quota or memory, and nothing more is read. */
-        ADMITTING,
+        WAITING,
         READING,
         SERVING,
         ENDED
     }
 
-    private record Prepared(Action.Kind kind, Action.Step step) {}
+    private record Prepared(Action.Kind kind, int values, Action.Step step) {}
 
     private final SqsConnection connection;
     private final SqsServer server;
     private final Loop loop;
     private final RequestHead head;
-    private final long beganNanos;
-    private State state = State.ADMITTING;
+    private final RequestBody body = new RequestBody();
+    private State state = State.WAITING;
+    private Authenticator.@Nullable Identity identity;
+
+    /** Null if the connection was its tenant's before this request. */
+    private @Nullable UnprovedRequest unproved;
+
+    /** Both are null until the connection is its tenant's. */
     private @Nullable SqsCall call;
-    private RequestMemory.@Nullable Reservation memory;
-    private Consumer<byte[]> signatureCheck = _ -> {};
+
+    private @Nullable Admission admission;
     private volatile String action = "";
-    private byte[] body = {};
-    private int receivedBytes;
-    private int pieces;
-    private boolean isWhole;
+    private volatile boolean administers;
 
     Exchange(SqsConnection connection, RequestHead head) {
         this.connection = connection;
         this.server = connection.server;
         this.loop = connection.socket.loop();
         this.head = head;
-        this.beganNanos = loop.clock().nanos();
     }
 
     void begin() {
         attempt(() -> {
             head.requireServable();
-            if (connection.authenticator.identify(head) instanceof Authenticator.Identity identity) {
-                admit(identity);
+            if (connection.authenticator.identify(head) instanceof Authenticator.Identity claimed) {
+                onIdentified(claimed);
             } else {
                 var _ = server.locator
                         .syncPatiently()
                         .thenAcceptAsync(synced -> attempt(() -> identifyAgain(synced)), loop);
             }
         });
-        if (state == State.ADMITTING) {
+        if (state == State.WAITING) {
             connection.read(false);
         }
     }
 
     /** Clients take a refusal as final, and this node may not have heard of a new login. */
     private void identifyAgain(boolean isCurrent) {
-        if (!(connection.authenticator.identify(head) instanceof Authenticator.Identity identity)) {
+        if (!(connection.authenticator.identify(head) instanceof Authenticator.Identity claimed)) {
             throw isCurrent ? connection.authenticator.refusal() : SqsException.noController();
         }
-        admit(identity);
+        onIdentified(claimed);
     }
 
-    private void admit(Authenticator.Identity identity) {
-        Tenancy tenancy = connection.tenancyFor(identity);
-        String origin = (server.tls == null ? "http://" : "https://") + head.header("host");
-        call = new SqsCall(identity, tenancy, connection.socket, origin);
-        signatureCheck = identity.check();
-        ApiKeys chargedAs = head.bodyBytes() > LARGEST_BUT_SENDS_BYTES ? ApiKeys.PRODUCE : ApiKeys.FETCH;
-        afterDebt(() -> tenancy.allowance().waitMillis(chargedAs), () -> {
-            memory = tenancy.share().messages().reservation(() -> attempt(this::reserve));
-            reserve();
-        });
-    }
-
-    private void afterDebt(IntSupplier debtMillis, Runnable next) {
-        int millis = debtMillis.getAsInt();
-        long leftMillis = millis == 0
-                ? 0
-                : TimeUnit.NANOSECONDS.toMillis(
-                        beganNanos + QUOTA_PATIENCE_NANOS - loop.clock().nanos());
-        if (millis == 0) {
-            next.run();
-        } else if (leftMillis <= 0) {
-            throw SqsError.REQUEST_THROTTLED.because("The tenant is over its quota on requests or on bytes.");
+    private void onIdentified(Authenticator.Identity claimed) {
+        identity = claimed;
+        if (connection.hasProved(claimed)) {
+            admit(claimed);
         } else {
-            connection.socket.countThrottling();
-            var _ = loop.after((int) Math.min(millis, leftMillis), () -> attempt(() -> afterDebt(debtMillis, next)));
+            unproved = new UnprovedRequest(
+                    connection.socket, claimed.tenant(), head.bodyBytes(), body, () -> attempt(this::read));
+            unproved.begin();
         }
     }
 
-    private void reserve() {
-        long bytes = LEAST_MEMORY_BYTES + (long) MEMORY_PER_BYTE * head.bodyBytes();
-        if (state == State.ADMITTING && Objects.requireNonNull(memory).tryGrowTo(bytes)) {
-            state = State.READING;
-            body = Arrays.copyOf(body, head.bodyBytes());
-            connection.read(true);
-            if (isWhole) {
-                serveInTurn();
-            } else if (HttpUtil.is100ContinueExpected(head.http())) {
-                connection.askForBody();
-            }
-        }
+    private void prove(Authenticator.Identity claimed) {
+        claimed.check().accept(body::sha256);
+        admit(claimed);
     }
 
-    /** Some may come before it is admitted, in the same read as its head. */
-    void take(HttpContent piece) {
-        if (isWhole || state == State.ENDED) {
-            return;
+    private void admit(Authenticator.Identity proved) {
+        state = State.WAITING;
+        String origin = (server.tls == null ? "http://" : "https://") + head.header("host");
+        call = new SqsCall(proved, connection.tenancyFor(proved), connection.socket, origin);
+        if (!body.isKept()) {
+            throw SqsError.REQUEST_THROTTLED.because(
+                    "The node had no room for so large a first request on a connection. Send it again.");
         }
-        attempt(() -> {
-            int bytes = piece.content().readableBytes();
-            if (piece.decoderResult().isFailure() || ++pieces > FREE_PIECES + receivedBytes / BYTES_PER_FURTHER_PIECE) {
-                throw SqsError.MALFORMED_QUERY_STRING.because("The body is cut short, or comes in tiny pieces.");
+        admission = new Admission(call, head, this::attempt, () -> {
+            if (unproved != null) {
+                unproved.end();
             }
-            if (body.length < receivedBytes + bytes) {
-                body = Arrays.copyOf(body, receivedBytes + bytes);
-            }
-            piece.content().readBytes(body, receivedBytes, bytes);
-            receivedBytes += bytes;
-            isWhole = piece instanceof LastHttpContent;
-            if (isWhole && state == State.READING) {
-                serveInTurn();
-            }
+            read();
         });
+        admission.tryToEnter();
     }
 
-    private void serveInTurn() {
+    private void read() {
+        state = State.READING;
+        body.expect(head.bodyBytes());
+        connection.requestPace.restart();
+        connection.read(true);
+        if (body.isWhole()) {
+            onWhole();
+        } else if (HttpUtil.is100ContinueExpected(head.http())) {
+            connection.askForBody();
+        }
+    }
+
+    void take(HttpContent piece) {
+        if (!body.isWhole()) {
+            attempt(() -> {
+                connection.onBodyBytes(piece.content().readableBytes(), memory());
+                body.add(piece);
+                if (body.isWhole() && state == State.READING) {
+                    onWhole();
+                }
+            });
+        }
+    }
+
+    private void onWhole() {
+        if (call == null) {
+            prove(Objects.requireNonNull(identity));
+        } else {
+            serveInTurn(call);
+        }
+    }
+
+    private void serveInTurn(SqsCall served) {
         state = State.SERVING;
-        SqsCall served = Objects.requireNonNull(call);
         LoopTime time = Objects.requireNonNull(served.tenancy.share().time());
-        if (time.mustWait(() -> attempt(this::serveInTurn))) {
+        if (time.mustWait(() -> attempt(() -> serveInTurn(served)))) {
             return;
         }
         long now = loop.clock().nanos();
-        byte[] whole = body;
-        body = new byte[0];
+        byte[] whole = body.take();
         connection.socket.countRequest(whole.length);
         if (whole.length <= SqsCall.LOOP_BYTES) {
             Supplier<Prepared> prepared = prepare(served, whole);
@@ -184,43 +162,69 @@ final class Exchange {
     /** On any thread. What it returns is for the loop, and throws if the request was wrong. The tenant pays either way. */
     private Supplier<Prepared> prepare(SqsCall served, byte[] whole) {
         try {
-            signatureCheck.accept(whole);
+            if (unproved == null) {
+                Objects.requireNonNull(identity).check().accept(() -> Digests.sha256(whole));
+            }
             WireForm.Parsed parsed = head.form().parse(head, whole);
             Action found = server.action(parsed.action());
             action = parsed.action();
-            var prepared = new Prepared(found.kind(), found.preparation().prepare(served, parsed.parameters()));
+            administers = found.kind() == Action.Kind.ADMINISTERS;
+            int values = parsed.parameters().countValues();
+            var prepared =
+                    new Prepared(found.kind(), values, found.preparation().prepare(served, parsed.parameters()));
             parsed.parameters().requireNoOthers();
             return () -> prepared;
         } catch (RuntimeException e) {
             return () -> {
-                served.tenancy.allowance().chargeRequest(ApiKeys.FETCH, receivedBytes, 0);
+                Objects.requireNonNull(admission).chargeRefused();
                 throw e;
             };
         }
     }
 
     private void start(SqsCall served, Prepared prepared) {
-        ConnectionAllowance allowance = served.tenancy.allowance();
-        boolean sends = prepared.kind == Action.Kind.SENDS;
-        Objects.requireNonNull(memory).shrinkTo(sends ? 2L * receivedBytes : 0);
-        IntSupplier debtMillis = switch (prepared.kind) {
-            case SENDS -> () -> receivedBytes > LARGEST_BUT_SENDS_BYTES ? 0 : allowance.waitMillis(ApiKeys.PRODUCE);
-            case ADMINISTERS -> allowance::auditWaitMillis;
-            case OTHER -> () -> 0;
-        };
-        afterDebt(debtMillis, () -> {
-            allowance.chargeRequest(sends ? ApiKeys.PRODUCE : ApiKeys.FETCH, receivedBytes, 0);
-            var _ = prepared.step.start().handle((result, failure) -> {
-                SqsException refusal = failure == null ? null : SqsException.from(failure);
-                HttpReply reply =
-                        refusal == null ? HttpReply.of(head.form(), action, result, newRequestId()) : replyTo(refusal);
-                if (refusal == null && prepared.kind == Action.Kind.ADMINISTERS) {
-                    CallAudit.done(served, action);
-                }
-                loop.execute(() -> answer(reply));
-                return reply;
-            });
-        });
+        Objects.requireNonNull(admission).start(prepared.kind, prepared.values, () -> carryOut(served, prepared));
+    }
+
+    /** A request that a cut has held up may be followed by its client's hang-up, which its action looks for. */
+    private void carryOut(SqsCall served, Prepared prepared) {
+        int millisInDoubt = prepared.kind.isHarmfulIfLate() ? connection.lateBytes.millisInDoubt(System.nanoTime()) : 0;
+        if (millisInDoubt > 0) {
+            var _ = loop.after(millisInDoubt, () -> attempt(() -> carryOut(served, prepared)));
+            return;
+        }
+        var _ = startWhenCurrent(prepared.step)
+                .handle((result, failure) -> replyTo(served, result, failure))
+                .exceptionally(failure -> refuse(SqsException.from(failure)))
+                .thenAccept(reply -> loop.execute(() -> answer(reply)));
+    }
+
+    /** A node that has stood still may have missed any change, such as one of the queue's attributes. */
+    private CompletableFuture<Map<String, Object>> startWhenCurrent(Action.Step step) {
+        if (server.locator.broker().hasJustWoken()) {
+            return server.locator
+                    .syncPatiently()
+                    .thenComposeAsync(
+                            isCurrent ->
+                                    isCurrent ? step.start() : WatchedFuture.failedFuture(SqsException.noController()),
+                            loop);
+        }
+        try {
+            return step.start();
+        } catch (RuntimeException e) {
+            return WatchedFuture.failedFuture(e);
+        }
+    }
+
+    /** On any thread. */
+    private HttpReply replyTo(SqsCall served, Map<String, Object> result, @Nullable Throwable failure) {
+        SqsException refusal = failure == null ? null : SqsException.from(failure);
+        if (administers) {
+            server.audit.served(served, action, refusal);
+        } else if (refusal != null) {
+            server.audit.refused(served, action, false, refusal);
+        }
+        return refusal == null ? HttpReply.of(head.form(), action, result, newRequestId()) : refuse(refusal);
     }
 
     private void attempt(Runnable step) {
@@ -229,12 +233,17 @@ final class Exchange {
                 step.run();
             }
         } catch (RuntimeException e) {
-            answer(replyTo(SqsException.from(e)));
+            SqsException refusal = SqsException.from(e);
+            if (call == null) {
+                server.audit.refusedStranger(identity, connection.socket.client(), refusal);
+            } else {
+                server.audit.refused(call, action, administers, refusal);
+            }
+            answer(refuse(refusal));
         }
     }
 
-    private HttpReply replyTo(SqsException refusal) {
-        CallAudit.refused(call, connection.socket.client(), action, refusal);
+    private HttpReply refuse(SqsException refusal) {
         return HttpReply.of(head.form(), refusal, newRequestId());
     }
 
@@ -245,7 +254,7 @@ final class Exchange {
     /** A connection that hasn't proved a key gets no second try. */
     private void answer(HttpReply reply) {
         SqsCall served = call;
-        boolean mustClose = state != State.SERVING || reply.error() == SqsError.SIGNATURE_DOES_NOT_MATCH;
+        boolean mustClose = served == null || !body.isWhole() || reply.error() == SqsError.SIGNATURE_DOES_NOT_MATCH;
         boolean isWanted = state != State.ENDED;
         end();
         if (served != null) {
@@ -262,10 +271,17 @@ final class Exchange {
 
     private void end() {
         state = State.ENDED;
-        if (memory != null) {
-            memory.release();
-            memory = null;
+        body.stopKeeping();
+        if (unproved != null) {
+            unproved.end();
         }
+        if (admission != null) {
+            admission.end();
+        }
+    }
+
+    private RequestMemory.@Nullable Reservation memory() {
+        return admission != null ? admission.memory() : unproved != null ? unproved.memory() : null;
     }
 
     void hurry() {
@@ -288,12 +304,8 @@ final class Exchange {
         }
     }
 
-    boolean isStalled(int seconds) {
-        boolean isInTheWay = state == State.READING && memory != null && memory.keepsOthersWaiting();
-        return state != State.SERVING
-                && seconds
-                        > (isInTheWay
-                                ? CROWDED_STALL_SECONDS
-                                : server.limits.stallTimeout().toSeconds());
+    /** The time that it has waited for the node isn't held against its client. */
+    boolean isStalled() {
+        return state == State.READING && connection.requestPace.isOverdue(memory());
     }
 }

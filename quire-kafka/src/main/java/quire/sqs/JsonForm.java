@@ -5,7 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
-import java.io.ByteArrayOutputStream;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -86,7 +86,7 @@ record JsonForm() implements WireForm {
 
     @Override
     public byte[] write(String action, Map<String, Object> result, String requestId) {
-        var bytes = new ByteArrayOutputStream(512);
+        var bytes = new ByteArrayBuilder();
         try (JsonGenerator out = JSON.createGenerator(bytes)) {
             writeValue(result, out);
         } catch (IOException e) {

@@ -19,6 +19,25 @@ final class Parameters {
         this.values = values;
     }
 
+    /** Of those that haven't been read, with their names. */
+    int countValues() {
+        return countIn(values);
+    }
+
+    private static int countIn(Object value) {
+        int count = 1;
+        if (value instanceof Map<?, ?> map) {
+            for (Object item : map.values()) {
+                count += 1 + countIn(item);
+            }
+        } else if (value instanceof List<?> list) {
+            for (Object item : list) {
+                count += countIn(item);
+            }
+        }
+        return count;
+    }
+
     @Nullable
     String optionalText(String name) {
         return values.remove(name) instanceof Object value ? as(String.class, name, value) : null;

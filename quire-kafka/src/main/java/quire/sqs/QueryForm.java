@@ -3,6 +3,7 @@ package quire.sqs;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -161,12 +162,18 @@ record QueryForm() implements WireForm {
     }
 
     private static byte[] document(String root, String action, Map<String, Object> content) {
-        var xml = new StringBuilder("<?xml version=\"1.0\"?><" + root + " xmlns=\"" + NAMESPACE + "\">");
+        var xml = new ByteArrayBuilder();
+        writeMarkup("<?xml version=\"1.0\"?><" + root + " xmlns=\"" + NAMESPACE + "\">", xml);
         writeContent(content, action, xml);
-        return xml.append("</").append(root).append('>').toString().getBytes(UTF_8);
+        writeMarkup("</" + root + ">", xml);
+        return xml.toByteArray();
     }
 
-    private static void writeContent(Object value, String action, StringBuilder xml) {
+    private static void writeMarkup(String markup, ByteArrayBuilder xml) {
+        xml.write(markup.getBytes(UTF_8));
+    }
+
+    private static void writeContent(Object value, String action, ByteArrayBuilder xml) {
         if (value instanceof Map<?, ?> fields) {
             fields.forEach((name, field) -> writeField(name.toString(), field, action, xml));
         } else {
@@ -174,7 +181,7 @@ record QueryForm() implements WireForm {
         }
     }
 
-    private static void writeField(String name, Object value, String action, StringBuilder xml) {
+    private static void writeField(String name, Object value, String action, ByteArrayBuilder xml) {
         String item = name.equals("Successful") ? action + "ResultEntry" : ITEMS.get(name);
         if (item == null) {
             writeElement(name, value, action, xml);
@@ -186,21 +193,20 @@ record QueryForm() implements WireForm {
         }
     }
 
-    private static void writeElement(String name, Object value, String action, StringBuilder xml) {
-        xml.append('<').append(name).append('>');
+    private static void writeElement(String name, Object value, String action, ByteArrayBuilder xml) {
+        writeMarkup("<" + name + ">", xml);
         writeContent(value, action, xml);
-        xml.append("</").append(name).append('>');
+        writeMarkup("</" + name + ">", xml);
     }
 
     /** The JDK's writer leaves a carriage return as it is, which a parser then drops, and the body's checksum would fail. */
-    private static void writeText(String text, StringBuilder xml) {
-        for (int i = 0; i < text.length(); i++) {
-            char each = text.charAt(i);
+    private static void writeText(String text, ByteArrayBuilder xml) {
+        for (byte each : text.getBytes(UTF_8)) {
             switch (each) {
-                case '&' -> xml.append("&amp;");
-                case '<' -> xml.append("&lt;");
-                case '>' -> xml.append("&gt;");
-                case '\r' -> xml.append("&#xD;");
+                case '&' -> writeMarkup("&amp;", xml);
+                case '<' -> writeMarkup("&lt;", xml);
+                case '>' -> writeMarkup("&gt;", xml);
+                case '\r' -> writeMarkup("&#xD;", xml);
                 default -> xml.append(each);
             }
         }

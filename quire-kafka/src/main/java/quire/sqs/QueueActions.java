@@ -24,6 +24,10 @@ import quire.model.metadata.Topic;
 record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) {
     private static final int CONTROLLER_TIMEOUT_MILLIS = 10_000;
     private static final int MOST_LISTED = 1000;
+
+    /** For a queue's name and the markup around its URL. */
+    private static final int LISTED_BYTES = 112;
+
     private static final String VISIBLE = "ApproximateNumberOfMessages";
     private static final String HIDDEN = "ApproximateNumberOfMessagesNotVisible";
     private static final String DELAYED = "ApproximateNumberOfMessagesDelayed";
@@ -43,7 +47,9 @@ record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) 
 
     private Action.Step create(SqsCall call, Parameters parameters) {
         String name = call.topicName(QueueNames.requireLegal(parameters.text("QueueName")));
-        QueueChange change = QueueChange.of(parameters.textsByName("Attributes"), call);
+        Map<String, String> attributes = parameters.textsByName("Attributes");
+        QueueChange change = QueueChange.of(attributes, call);
+        call.noteChanges(attributes);
         return () -> queues.afterSync(call, () -> {
                     if (!call.caller.mayCreate(name)) {
                         throw QueueAccess.denied(call, name, AclOperation.CREATE);
@@ -107,6 +113,7 @@ record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) 
             throw SqsError.MISSING_PARAMETER.because("The request must contain the parameter Attributes.");
         }
         QueueChange change = QueueChange.of(attributes, call);
+        call.noteChanges(attributes);
         return () -> withoutResult(
                 queues.afterSync(call, () -> {
                     Topic topic = queues.require(call, name, AclOperation.ALTER_CONFIGS);
@@ -259,12 +266,19 @@ record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) 
 
     private CompletableFuture<Map<String, Object>> page(
             SqsCall call, Listing listing, Predicate<Topic> isWanted, String field) {
-        List<Topic> topics = locator.catalog().topicsOf(call.tenant);
-        call.tenancy.allowance().chargeItems(topics.size());
+        int topics = locator.catalog().topicsOf(call.tenant).size();
+        call.tenancy.allowance().chargeItems(topics);
+        int bytesEach = LISTED_BYTES + call.urlOf(call.tenant + ".").length();
+        return call.reserveReply(bytesEach * Math.min(topics, listing.most.orElse(MOST_LISTED)))
+                .thenCompose(_ -> buildPage(call, listing, isWanted, field));
+    }
+
+    private CompletableFuture<Map<String, Object>> buildPage(
+            SqsCall call, Listing listing, Predicate<Topic> isWanted, String field) {
         int most = listing.most.orElse(MOST_LISTED);
         return WatchedFuture.supplyAsync(
                 () -> {
-                    List<String> names = topics.stream()
+                    List<String> names = locator.catalog().topicsOf(call.tenant).stream()
                             .filter(topic -> SqsTopics.isQueue(topic)
                                     && isWanted.test(topic)
                                     && call.may(AclOperation.DESCRIBE, topic.name()))

@@ -15,6 +15,8 @@ import quire.feature.queues.Settlement;
 import quire.feature.queues.SqsAnswer;
 import quire.feature.queues.SqsDesk;
 import quire.feature.queues.SqsResult;
+import quire.kafka.net.share.DiskReadMemory;
+import quire.kafka.net.share.Share;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Topic;
 
@@ -22,6 +24,12 @@ import quire.model.metadata.Topic;
 record ReceiveActions(QueueAccess queues, SqsDesk desk) {
     private static final int MOST_MESSAGES = 10;
     private static final int MAX_REPLY_BYTES = 1 << 20;
+
+    /** XML may take five bytes for one, and the stored bytes are kept while it is written. */
+    private static final int REPLY_BYTES_PER_BYTE = 6;
+
+    /** For a message's id, receipt, checksums and markup. */
+    private static final int REPLY_BYTES_PER_MESSAGE = 1 << 10;
 
     private record Change(ReceiptHandle handle, int hideMillis) {}
 
@@ -44,10 +52,10 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
     Map<String, Action> byName() {
         return Map.of(
                 "ReceiveMessage", new Action(Action.Kind.OTHER, this::receive),
-                "DeleteMessage", settling(false, ReceiveActions::deletion),
-                "DeleteMessageBatch", settling(true, ReceiveActions::deletion),
-                "ChangeMessageVisibility", settling(false, ReceiveActions::change),
-                "ChangeMessageVisibilityBatch", settling(true, ReceiveActions::change));
+                "DeleteMessage", settling(false, Action.Kind.DELETES, ReceiveActions::deletion),
+                "DeleteMessageBatch", settling(true, Action.Kind.DELETES, ReceiveActions::deletion),
+                "ChangeMessageVisibility", settling(false, Action.Kind.HIDES, ReceiveActions::change),
+                "ChangeMessageVisibilityBatch", settling(true, Action.Kind.HIDES, ReceiveActions::change));
     }
 
     private Action.Step receive(SqsCall call, Parameters parameters) {
@@ -83,36 +91,65 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
         SqsDesk.Client client = QueueAccess.clientOf(call, topic, AclOperation.READ, false);
         return () -> {
             SqsResult admission = client.admit();
-            boolean mustWait = call.tenancy.share().replies().isExhausted()
+            Share share = call.tenancy.share();
+            // One that holds nothing may still be given a small reply, whatever others have left unread.
+            boolean mustWait = (share.replies().isExhausted() && !share.holdsNothingRead())
                     || call.tenancy.allowance().readDebtMillis(topic) > 0;
             return admission == SqsResult.OK && mustWait ? SqsResult.THROTTLED : admission;
         };
     }
 
-    /** Messages whose client has just left are made visible again, since some frameworks hide theirs for half an hour. */
+    /** Messages that can't be sent are made visible again, since some frameworks hide theirs for half an hour. */
     private CompletableFuture<Map<String, Object>> deliver(
             SqsCall call, Topic topic, SqsAnswer answer, Selection selection) {
-        if (!call.may(AclOperation.READ, topic.name())
-                || (!answer.deliveries().isEmpty() && call.cancellation.isGone())) {
-            desk.giveBack(topic, answer.deliveries());
-            throw call.may(AclOperation.READ, topic.name())
-                    ? SqsError.SERVICE_UNAVAILABLE.because("The client has closed its side of the connection.")
-                    : QueueAccess.denied(call, topic.name(), AclOperation.READ);
-        }
         if (answer.deliveries().isEmpty()) {
+            requireRight(call, topic);
             return WatchedFuture.completedFuture(Map.of());
         }
         int bytes = answer.sizeBytes();
         call.tenancy.allowance().oweForRead(topic, bytes);
-        call.tenancy.allowance().billRead(topic, bytes);
-        call.holdForReply(bytes);
-        return WatchedFuture.supplyAsync(
-                () -> Map.of(
-                        "Messages",
-                        answer.deliveries().stream()
-                                .map(each -> resultOf(each, topic, selection))
-                                .toList()),
-                call.executorFor(bytes));
+        return awaitRoom(call, answer)
+                .thenRun(() -> {
+                    requireRight(call, topic);
+                    if (call.cancellation.isGone()) {
+                        throw SqsError.SERVICE_UNAVAILABLE.because("The client has closed its side of the connection.");
+                    }
+                    call.tenancy.allowance().billRead(topic, bytes);
+                })
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        desk.giveBack(topic, answer.deliveries());
+                    }
+                })
+                .thenApplyAsync(
+                        _ -> Map.of(
+                                "Messages",
+                                answer.deliveries().stream()
+                                        .map(each -> resultOf(each, topic, selection))
+                                        .toList()),
+                        call.executorFor(bytes));
+    }
+
+    private static void requireRight(SqsCall call, Topic topic) {
+        if (!call.may(AclOperation.READ, topic.name())) {
+            throw QueueAccess.denied(call, topic.name(), AclOperation.READ);
+        }
+    }
+
+    /** Messages that wait for room for their reply count as read from disk. */
+    private static CompletableFuture<Void> awaitRoom(SqsCall call, SqsAnswer answer) {
+        int bytes = answer.sizeBytes();
+        int mostBytes = REPLY_BYTES_PER_BYTE * bytes
+                + REPLY_BYTES_PER_MESSAGE * answer.deliveries().size();
+        if (call.tenancy.share().replies().affords(mostBytes)) {
+            return call.reserveReply(mostBytes);
+        }
+        DiskReadMemory waiting = call.tenancy.share().diskReads();
+        if (waiting.isExhausted()) {
+            return WatchedFuture.failedFuture(SqsError.REQUEST_THROTTLED.because(SqsCall.NO_ROOM_FOR_REPLIES));
+        }
+        waiting.add(bytes);
+        return call.reserveReply(mostBytes).whenComplete((_, _) -> waiting.add(-bytes));
     }
 
     /** No row has the time of a message's first receive, so ApproximateFirstReceiveTimestamp is left out. */
@@ -157,8 +194,8 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
         return new Change(ReceiptHandle.parse(entry.text("ReceiptHandle")), 1000 * seconds);
     }
 
-    private Action settling(boolean isBatch, Function<Parameters, Change> read) {
-        return new Action(Action.Kind.OTHER, (call, parameters) -> {
+    private Action settling(boolean isBatch, Action.Kind kind, Function<Parameters, Change> read) {
+        return new Action(kind, (call, parameters) -> {
             String name = QueueNames.topicIn(parameters, call);
             Entries<Change> changes = Entries.of(parameters, isBatch, read);
             Function<Topic, CompletableFuture<Map<String, Object>>> work = topic -> settle(call, topic, changes);

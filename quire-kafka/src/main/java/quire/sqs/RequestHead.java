@@ -9,8 +9,10 @@ record RequestHead(HttpRequest http) {
     /** A MiB of text can take three as JSON or in a form. */
     static final int MAX_BODY_BYTES = 4 << 20;
 
-    /** Every queue's URL repeats it. */
+    /** Every queue's URL repeats it, so it also has nothing that would grow by being escaped. */
     private static final int MAX_HOST_CHARS = 300;
+
+    private static final int MEMORY_PER_HEADER = 128;
 
     String method() {
         return http.method().name();
@@ -45,11 +47,23 @@ record RequestHead(HttpRequest http) {
         return (int) HttpUtil.getContentLength(http, 0L);
     }
 
+    /** What it keeps of the heap. A form's parameters may be in its line, and are kept again once parsed. */
+    int memoryBytes() {
+        int bytes = 3 * http.uri().length();
+        for (var headers = http.headers().iteratorCharSequence(); headers.hasNext(); ) {
+            var header = headers.next();
+            bytes += MEMORY_PER_HEADER
+                    + header.getKey().length()
+                    + header.getValue().length();
+        }
+        return bytes;
+    }
+
     /** @throws SqsException unless its body can be read and answered */
     void requireServable() {
         if (http.decoderResult().isFailure()) {
             throw SqsError.MALFORMED_QUERY_STRING.because(
-                    "The request isn't HTTP/1.1, or its line or its headers are too long.");
+                    "The request isn't HTTP/1.1, or its line or its headers are too long or too many.");
         }
         if (!method().equals("POST") && !method().equals("GET")) {
             throw SqsError.INVALID_ACTION.because("Requests must be POST or GET.");
@@ -64,7 +78,7 @@ record RequestHead(HttpRequest http) {
         String host = header("host");
         if (host.isEmpty()
                 || host.length() > MAX_HOST_CHARS
-                || !host.chars().allMatch(each -> each > ' ' && each <= '~' && each != '/')) {
+                || !host.chars().allMatch(each -> each > ' ' && each <= '~' && "/\\\"&<>".indexOf(each) < 0)) {
             throw SqsError.MALFORMED_QUERY_STRING.because("The request needs a Host header with a host's name.");
         }
     }

@@ -109,8 +109,7 @@ record Signature(String keyId, String scope, List<String> signedHeaders, String 
     }
 
     /** The body is always hashed here, whatever a header says of it. Debian 12's curl signs a query as it is, without sorting it. */
-    boolean matches(RequestHead head, byte[] body, byte[] signingKey) {
-        String bodyHash = Digests.sha256(body);
+    boolean matches(RequestHead head, String bodyHash, byte[] signingKey) {
         String query = canonicalQuery(head.query());
         return matches(head, query, bodyHash, signingKey)
                 || (!query.equals(head.query()) && matches(head, head.query(), bodyHash, signingKey));

@@ -1,19 +1,29 @@
 package quire.sqs;
 
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.acl.AclOperation;
 import quire.kafka.Caller;
 import quire.kafka.net.HttpSocket;
 import quire.kafka.net.Loop;
+import quire.kafka.net.share.ReplyMemory;
 import quire.model.RequestCancellation;
+import quire.model.WatchedFuture;
 import quire.pacing.SocketCancellation;
 
 /** One request that is being served. Any thread may call it, unless a method says otherwise. */
 final class SqsCall {
     /** More than this is parsed or written beside the loop. */
     static final int LOOP_BYTES = 64 << 10;
+
+    /** How long it waits for a quota, or for room for its reply. That is well within SDKs' timeouts, even with a long poll after it. */
+    static final int PATIENCE_MILLIS = 8000;
+
+    static final String NO_ROOM_FOR_REPLIES =
+            "The node's memory for replies is full, since this tenant's clients, or many others', leave theirs unread.";
 
     final Caller caller;
     final String tenant;
@@ -24,6 +34,7 @@ final class SqsCall {
     private final String region;
     private final String origin;
     private final List<String> subjects = new CopyOnWriteArrayList<>();
+    private volatile String changes = "";
     private Runnable onHurry = () -> {};
     private boolean isHurried;
     private int replyBytes;
@@ -59,6 +70,15 @@ final class SqsCall {
         return subjects.isEmpty() ? "" : subjects.getFirst();
     }
 
+    /** For the audit log. */
+    void noteChanges(Map<String, String> attributes) {
+        changes = attributes.isEmpty() ? "" : " " + attributes;
+    }
+
+    String changes() {
+        return changes;
+    }
+
     String urlOf(String topicName) {
         return origin + "/" + tenant + "/" + QueueNames.ofTopic(topicName);
     }
@@ -89,6 +109,28 @@ final class SqsCall {
             isHurried = true;
             onHurry.run();
         }
+    }
+
+    /** Completes on the loop, once its tenant's memory holds so much for the reply. It fails if that takes long, or the client leaves. */
+    CompletableFuture<Void> reserveReply(int mostBytes) {
+        ReplyMemory replies = tenancy.share().replies();
+        if (replies.affords(mostBytes)) {
+            holdForReply(mostBytes);
+            return WatchedFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> reserved = new WatchedFuture<>();
+        Runnable turn = () -> {
+            holdForReply(mostBytes);
+            reserved.complete(null);
+        };
+        Runnable giveUp = () -> {
+            replies.leaveLine(turn);
+            reserved.completeExceptionally(SqsError.REQUEST_THROTTLED.because(NO_ROOM_FOR_REPLIES));
+        };
+        replies.joinLine(turn);
+        Runnable cancelTimer = loop().after(PATIENCE_MILLIS, giveUp);
+        whenHurried(giveUp);
+        return reserved.whenComplete((_, _) -> cancelTimer.run());
     }
 
     /** Replaces what the reply was held to take of its tenant's memory. */

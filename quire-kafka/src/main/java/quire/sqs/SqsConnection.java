@@ -10,10 +10,13 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.Objects;
@@ -21,12 +24,22 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.kafka.net.HttpSocket;
+import quire.kafka.net.share.ReplyPace;
+import quire.kafka.net.share.RequestMemory;
+import quire.kafka.net.share.RequestPace;
+import quire.model.metadata.Login;
+import quire.pacing.LateBytes;
+import quire.security.admission.UnauthenticatedConnection;
 
 /** One HTTP connection. It serves a request at a time, and closes after a refusal that has left a body unread. */
 final class SqsConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(SqsConnection.class);
     private static final int MAX_LINE_BYTES = 8 << 10;
     private static final int MAX_HEADER_BYTES = 8 << 10;
+
+    /** Each takes far more of the heap than its text does. */
+    private static final int MAX_HEADERS = 100;
+
     private static final int MAX_PIECE_BYTES = 256 << 10;
 
     /** Closing with bytes unread resets the connection, and its client could lose the refusal. */
@@ -37,21 +50,27 @@ final class SqsConnection extends ChannelInboundHandlerAdapter {
     final SqsServer server;
     final HttpSocket socket;
     final Authenticator authenticator;
+    final RequestPace requestPace;
+    final LateBytes lateBytes;
 
     private final Channel channel;
+    private final ReplyPace replyPace;
     private @Nullable Tenancy tenancy;
+
+    /** Whose signature was the last to be right. */
+    private @Nullable Login provedLogin;
+
     private @Nullable Exchange exchange;
 
-    /** Since the last request began, or its reply did. */
-    private int seconds;
-
-    private boolean isWriting;
     private boolean isLastRequest;
 
     SqsConnection(SqsServer server, HttpSocket socket) {
         this.server = server;
         this.socket = socket;
         this.channel = socket.channel();
+        this.requestPace = socket.newRequestPace();
+        this.lateBytes = new LateBytes(UnauthenticatedConnection.on(channel).acceptedNanos());
+        this.replyPace = socket.newReplyPace();
         this.authenticator = new Authenticator(
                 server.tls, server.locator.catalog().tenants(), socket.loop().clock(), socket.client());
     }
@@ -60,11 +79,28 @@ final class SqsConnection extends ChannelInboundHandlerAdapter {
         return new HttpRequestDecoder(new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
-                .setMaxChunkSize(MAX_PIECE_BYTES));
+                .setMaxChunkSize(MAX_PIECE_BYTES)) {
+            private int headers;
+
+            @Override
+            protected HttpMessage createMessage(String[] line) throws Exception {
+                headers = 0;
+                return super.createMessage(line);
+            }
+
+            @Override
+            protected AsciiString splitHeaderName(byte[] text, int start, int length) {
+                if (++headers > MAX_HEADERS) {
+                    throw new TooLongHttpHeaderException("it has too many headers");
+                }
+                return super.splitHeaderName(text, start, length);
+            }
+        };
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        lateBytes.arrived(System.nanoTime(), false);
         try {
             if (message instanceof HttpRequest request) {
                 begin(new RequestHead(request));
@@ -84,7 +120,6 @@ final class SqsConnection extends ChannelInboundHandlerAdapter {
             read(false);
             return;
         }
-        seconds = 0;
         isLastRequest =
                 !head.http().protocolVersion().equals(HttpVersion.HTTP_1_1) || !HttpUtil.isKeepAlive(head.http());
         var begun = new Exchange(this, head);
@@ -92,9 +127,26 @@ final class SqsConnection extends ChannelInboundHandlerAdapter {
         begun.begin();
     }
 
-    /** @throws SqsException if the tenant may have no further connection */
+    /** Whether a request may be read at that login's cost before its signature has been checked. */
+    boolean hasProved(Authenticator.Identity claimed) {
+        return server.tls == null || Objects.equals(claimed.caller().login(), provedLogin) && isOf(claimed);
+    }
+
+    private boolean isOf(Authenticator.Identity identity) {
+        return tenancy != null && tenancy.isFor(identity);
+    }
+
+    /**
+     * Only for an identity that this connection has proved.
+     *
+     * @throws SqsException if the tenant may have no further connection
+     */
     Tenancy tenancyFor(Authenticator.Identity identity) {
-        if (!(tenancy instanceof Tenancy known && known.isFor(identity))) {
+        if (identity.caller().login() instanceof Login login && !login.equals(provedLogin)) {
+            provedLogin = login;
+            server.audit.loggedIn(login, socket.client());
+        }
+        if (!isOf(identity)) {
             endTenancy();
             tenancy = Tenancy.begin(identity, socket, server.accounts);
         }
@@ -114,6 +166,13 @@ final class SqsConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    void onBodyBytes(int bytes, RequestMemory.@Nullable Reservation memory) {
+        requestPace.arrived(bytes, memory);
+        if (tenancy == null) {
+            UnauthenticatedConnection.on(channel).onRequestBytes(bytes);
+        }
+    }
+
     void askForBody() {
         channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE), channel.voidPromise());
     }
@@ -121,13 +180,14 @@ final class SqsConnection extends ChannelInboundHandlerAdapter {
     /** @param onSent runs once the socket has taken it, or has closed */
     void send(HttpReply reply, boolean mustClose, Runnable onSent) {
         isLastRequest |= mustClose;
-        isWriting = true;
-        seconds = 0;
         ByteBuf bytes = reply.encode(
                 channel.alloc(), isLastRequest, socket.loop().clock().wallMillis());
-        socket.countReply(bytes.readableBytes());
+        int size = bytes.readableBytes();
+        socket.countReply(size);
+        replyPace.onWrite(size);
         channel.writeAndFlush(bytes).addListener(written -> {
-            isWriting = false;
+            replyPace.onSent(size);
+            requestPace.restart();
             exchange = null;
             onSent.run();
             if (!written.isSuccess() || (isLastRequest && !mustClose)) {
@@ -150,10 +210,12 @@ final class SqsConnection extends ChannelInboundHandlerAdapter {
     }
 
     void onSecond() {
-        seconds++;
-        boolean isOverdue = exchange == null
-                ? seconds > server.limits.idleTimeout().toSeconds()
-                : isWriting ? seconds > server.limits.stallTimeout().toSeconds() : exchange.isStalled(seconds);
+        boolean isOverdue =
+                replyPace.isOverdue(tenancy != null && tenancy.share().replies().isExhausted())
+                        || (exchange == null
+                                ? requestPace.waitedSeconds()
+                                        > server.limits.idleTimeout().toSeconds()
+                                : exchange.isStalled());
         if (isOverdue || (exchange == null && authenticator.hasLostKey())) {
             channel.close();
         } else if (exchange != null) {

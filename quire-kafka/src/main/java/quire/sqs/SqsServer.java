@@ -44,6 +44,7 @@ public final class SqsServer {
     final Accounts accounts;
     final KafkaConfig.Limits limits;
     final @Nullable Tls tls;
+    final CallAudit audit;
 
     private final Map<String, Action> actions = new HashMap<>();
     private final Map<Loop, LoopConnections> byLoop = new HashMap<>();
@@ -60,6 +61,7 @@ public final class SqsServer {
         this.accounts = accounts;
         this.limits = limits;
         this.tls = tls;
+        this.audit = new CallAudit(accounts.refusals);
 
         desk.attach(new StoredMessages(accounts));
         var queues = new QueueAccess(locator);

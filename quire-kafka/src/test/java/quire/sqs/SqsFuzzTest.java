@@ -177,7 +177,7 @@ public class SqsFuzzTest {
                 Signature signature = Signature.parse(head.header("authorization"));
                 signature.requireFitFor(
                         head, Instant.parse("2027-01-01T00:00:00Z").toEpochMilli());
-                assertThat(signature.matches(head, input, signature.signingKey("secret")))
+                assertThat(signature.matches(head, Digests.sha256(input), signature.signingKey("secret")))
                         .isFalse();
             }
         } catch (SqsException _) {

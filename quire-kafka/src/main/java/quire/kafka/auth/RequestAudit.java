@@ -1,5 +1,6 @@
 package quire.kafka.auth;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,6 +58,7 @@ final class RequestAudit {
                     .forEach((error, topics) -> record(
                             context,
                             topics,
+                            "",
                             error == Errors.NONE
                                     ? DONE
                                     : Map.of(error, topics.size()).toString()));
@@ -66,14 +68,19 @@ final class RequestAudit {
                 ? outcome(response)
                 : Errors.forException(failure).name();
         String outcome = !isDryRun(request) ? result : result.equals(DONE) ? "dry run" : "dry run: " + result;
-        record(context, subjects(access, request), outcome);
+        Map<String, String> values = RequestedValues.of(request);
+        subjects(access, request).stream()
+                .collect(Collectors.groupingBy(
+                        name -> values.getOrDefault(name, ""), LinkedHashMap::new, Collectors.toList()))
+                .forEach((given, subjects) -> record(context, subjects, given, outcome));
     }
 
     private static String nameOf(DeleteTopicsResponseData.DeletableTopicResult topic) {
         return topic.name() == null || topic.name().isEmpty() ? "id:" + topic.topicId() : topic.name();
     }
 
-    private static void record(RequestContext context, List<String> subjects, String outcome) {
+    /** @param values what each of the subjects is given, or empty */
+    private static void record(RequestContext context, List<String> subjects, String values, String outcome) {
         for (int from = 0; from < subjects.size(); from += NAMES_PER_LINE) {
             List<String> some = subjects.subList(from, Math.min(subjects.size(), from + NAMES_PER_LINE)).stream()
                     .map(name -> name.substring(0, Math.min(name.length(), MAX_NAME_CHARS)))
@@ -82,7 +89,8 @@ final class RequestAudit {
                     .record(
                             context.principal().getName(),
                             origin(context),
-                            context.header().apiKey().name + " " + String.join(" ", some),
+                            context.header().apiKey().name + " " + String.join(" ", some)
+                                    + (values.isEmpty() ? "" : " " + values),
                             outcome);
         }
     }

@@ -72,10 +72,7 @@ record RequestCost(ApiKeys key, int frameBytes, int items, int maxItems) {
         }
         // Besides its parsed form, a question keeps its bytes, and its reply repeats its names.
         long copies = key == ApiKeys.PRODUCE ? 1 : 3;
-        return REQUEST_BYTES
-                + copies * frameBytes
-                + (long) ITEM_BYTES * items
-                + margin(cost, forTenant);
+        return REQUEST_BYTES + copies * frameBytes + (long) ITEM_BYTES * items + margin(cost, forTenant);
     }
 
     /** The part of that which is for its reply. */

@@ -70,7 +70,7 @@ public final class TlsHandler extends SslHandler {
             }
             return task;
         });
-        var handler = new TlsHandler(engine, inTurn, kind, stranger::isRecognised);
+        var handler = new TlsHandler(engine, inTurn, kind, stranger::maySendMuch);
         handler.setHandshakeTimeoutMillis(0); // The stranger has a deadline already.
         return handler;
     }

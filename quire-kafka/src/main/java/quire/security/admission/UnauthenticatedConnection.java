@@ -21,6 +21,10 @@ public final class UnauthenticatedConnection {
     private static final AttributeKey<UnauthenticatedConnection> KEY =
             AttributeKey.valueOf(UnauthenticatedConnection.class.getName());
     private static final int SECONDS_TO_LOG_IN = 10;
+
+    /** Of a large request, for each second by which the deadline is put off. */
+    private static final int BYTES_PER_SECOND = 4 << 10;
+
     /** Cancelling would make two stack traces for each connection of a flood. */
     @SuppressWarnings("StaticAssignmentOfThrowable")
     private static final CompletionException GONE = new CompletionException(new CancellationException());
@@ -30,12 +34,15 @@ public final class UnauthenticatedConnection {
     private final AddressReputations reputations;
     private final FairWorkers workers;
     private final ConnectionLimit limit;
-    private final Future<?> deadline;
+    private final long acceptedNanos = System.nanoTime();
+    private volatile Future<?> deadline;
     private @Nullable ConnectionSlots<UnauthenticatedConnection> places;
     private @Nullable CompletableFuture<?> lastWork;
     private volatile Origin origin;
     private boolean hasBorrowedPlace;
-    private boolean recognised;
+    private volatile boolean recognised;
+    private boolean sendsLargeRequest;
+    private int uncreditedBytes;
 
     UnauthenticatedConnection(
             SocketChannel channel,
@@ -49,7 +56,7 @@ public final class UnauthenticatedConnection {
         this.workers = workers;
         this.limit = limit;
         origin = reputations.of(call.from().getAddress());
-        deadline = channel.eventLoop().schedule(this::expel, SECONDS_TO_LOG_IN, TimeUnit.SECONDS);
+        deadline = channel.eventLoop().schedule(this::onDeadline, SECONDS_TO_LOG_IN, TimeUnit.SECONDS);
         channel.attr(KEY).set(this);
         channel.closeFuture().addListener(_ -> closed());
     }
@@ -64,6 +71,11 @@ public final class UnauthenticatedConnection {
         return call;
     }
 
+    /** A request may have been held up on its way ever since, along with the end of the handshake. */
+    public long acceptedNanos() {
+        return acceptedNanos;
+    }
+
     /** The caller has proved who it is. From now on it is for the protocol to bound what it takes. */
     public void recognise() {
         if (!recognised) {
@@ -72,6 +84,30 @@ public final class UnauthenticatedConnection {
             leave();
             limit.add(channel);
             reputations.record(origin, true);
+        }
+    }
+
+    /** For a request whose proof covers all of it. It is for the protocol to bound its size, and what it keeps of it. */
+    public void allowLargeRequest() {
+        sendsLargeRequest = true;
+    }
+
+    /** A large request has more time for as long as it keeps coming. Any thread may call it. */
+    public synchronized void onRequestBytes(int bytes) {
+        uncreditedBytes += bytes;
+    }
+
+    /** On the loop that accepted it, which may no longer be its own. */
+    private synchronized void onDeadline() {
+        if (recognised) {
+            return;
+        }
+        int seconds = uncreditedBytes / BYTES_PER_SECOND;
+        uncreditedBytes %= BYTES_PER_SECOND;
+        if (seconds == 0) {
+            expel();
+        } else {
+            deadline = channel.eventLoop().schedule(this::onDeadline, seconds, TimeUnit.SECONDS);
         }
     }
 
@@ -115,8 +151,8 @@ public final class UnauthenticatedConnection {
         return hasBorrowedPlace;
     }
 
-    boolean isRecognised() {
-        return recognised;
+    boolean maySendMuch() {
+        return recognised || sendsLargeRequest;
     }
 
     void moveTo(ConnectionSlots<UnauthenticatedConnection> next) {

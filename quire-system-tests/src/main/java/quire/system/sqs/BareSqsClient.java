@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -27,6 +28,7 @@ import quire.security.Scram;
 /** One connection that signs and sends JSON requests, at a small part of an SDK's cost. It is for floods and benchmarks. */
 public final class BareSqsClient implements AutoCloseable {
     private static final int TIMEOUT_MILLIS = 60_000;
+    private static final int LARGE_BYTES = 64 << 10;
     private static final String SIGNED_HEADERS = "host;x-amz-date;x-amz-target";
     private static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
@@ -62,14 +64,20 @@ public final class BareSqsClient implements AutoCloseable {
 
     /** @param tls null to speak in the clear */
     public BareSqsClient(int loopbackPort, AccessKey key, @Nullable SSLContext tls) throws IOException {
-        var plain = new Socket(InetAddress.getLoopbackAddress(), loopbackPort);
+        this(new Socket(), "127.0.0.1:" + loopbackPort, loopbackPort, key, tls);
+    }
+
+    /** @param plain not yet connected */
+    public BareSqsClient(Socket plain, String host, int loopbackPort, AccessKey key, @Nullable SSLContext tls)
+            throws IOException {
+        plain.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), loopbackPort));
         plain.setTcpNoDelay(true);
         plain.setSoTimeout(TIMEOUT_MILLIS);
         // A reset leaves no port in TIME_WAIT, of which an endless stream would run out.
         plain.setSoLinger(true, 0);
         this.socket = tls == null ? plain : tls.getSocketFactory().createSocket(plain, "127.0.0.1", loopbackPort, true);
         this.in = new BufferedInputStream(socket.getInputStream(), 2048);
-        this.host = "127.0.0.1:" + loopbackPort;
+        this.host = host;
         this.key = key;
     }
 
@@ -79,9 +87,30 @@ public final class BareSqsClient implements AutoCloseable {
     }
 
     public void send(String action, String json) throws IOException {
-        byte[] body = json.getBytes(UTF_8);
+        send(action, json.getBytes(UTF_8));
+    }
+
+    /** @param action empty if the body is a form, which names it */
+    public void send(String action, byte[] body) throws IOException {
+        byte[] head = headFor(action, body);
+        if (body.length > LARGE_BYTES) {
+            write(head);
+            write(body);
+        } else {
+            write(ByteBuffer.allocate(head.length + body.length)
+                    .put(head)
+                    .put(body)
+                    .array());
+        }
+    }
+
+    public void write(byte[] bytes) throws IOException {
+        socket.getOutputStream().write(bytes);
+    }
+
+    public byte[] headFor(String action, byte[] body) {
         String time = TIME.format(Instant.now());
-        String target = "AmazonSQS." + action;
+        String target = action.isEmpty() ? "" : "AmazonSQS." + action;
         String signature = sign(
                 time,
                 String.join(
@@ -95,7 +124,7 @@ public final class BareSqsClient implements AutoCloseable {
                         "",
                         SIGNED_HEADERS,
                         hash(body)));
-        byte[] head = String.join(
+        return String.join(
                         "\r\n",
                         "POST / HTTP/1.1",
                         "Host: " + host,
@@ -103,15 +132,10 @@ public final class BareSqsClient implements AutoCloseable {
                         "X-Amz-Target: " + target,
                         "Authorization: AWS4-HMAC-SHA256 Credential=" + key.accessKeyId() + "/" + scope
                                 + ", SignedHeaders=" + SIGNED_HEADERS + ", Signature=" + signature,
-                        "Content-Type: application/x-amz-json-1.0",
+                        "Content-Type: application/" + (action.isEmpty() ? "x-www-form-urlencoded" : "x-amz-json-1.0"),
                         "Content-Length: " + body.length,
                         "\r\n")
                 .getBytes(US_ASCII);
-        socket.getOutputStream()
-                .write(ByteBuffer.allocate(head.length + body.length)
-                        .put(head)
-                        .put(body)
-                        .array());
     }
 
     private String sign(String time, String request) {
@@ -135,7 +159,7 @@ public final class BareSqsClient implements AutoCloseable {
         }
     }
 
-    private Reply receive() throws IOException {
+    public Reply receive() throws IOException {
         int status = Integer.parseInt(line().split(" ", 3)[1]);
         int length = 0;
         for (String header = line(); !header.isEmpty(); header = line()) {
