@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import quire.broker.BrokerStatus.TenantLoad;
+import quire.model.metadata.Topic;
 
 /**
  * Counts bytes, or any other amount, by tenant, and keeps the last period's rates. It knows only the tenants that were active then. One
@@ -28,8 +29,9 @@ public final class BusiestTenants {
     private long periodStartNanos;
     private volatile Period last = new Period(Object2LongMaps.emptyMap(), 1, List.of());
 
+    /** Groups' state is written under a name that is no tenant's, and isn't counted. */
     public void add(String tenant, long bytes) {
-        if (bytes > 0) {
+        if (bytes > 0 && !tenant.equals(Topic.GROUPS)) {
             bytesByTenant.addTo(tenant, bytes);
         }
     }

@@ -5,9 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import quire.broker.BrokerStatus.TenantLoad;
+import quire.model.metadata.Topic;
 
 class BusiestTenantsTest {
     private final BusiestTenants tenants = new BusiestTenants();
+
+    @Test
+    void groupsStateIsNoTenant() {
+        advanceTo(0);
+        tenants.add(Topic.GROUPS, 1000);
+        tenants.add("acme", 10);
+        advanceTo(2);
+
+        assertThat(tenants.rates()).containsExactly(new TenantLoad("acme", 5));
+    }
 
     @Test
     void aSmallTenantHasItsTrueRateInEveryPeriodAndNoneOnceItStops() {

@@ -297,7 +297,7 @@ public final class HostedJournals implements Store.Listener, NodeService {
 
     @Override
     public void failed(IOException cause) {
-        stopNode.accept("the disk failed (" + cause.getMessage()
-                + "); check the disk, then start the node again and it will catch up");
+        stopNode.accept("the disk failed, or a file couldn't be opened (" + cause.getMessage()
+                + "); check that, then start the node again and it will catch up");
     }
 }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.storage.StoreConfig;
 import quire.storage.disk.SimulatedDisk;
 
@@ -56,5 +58,20 @@ class OutOfDescriptorsTest {
         workload.reopen(disk.afterPowerCut(workload.random), true);
         assertThat(workload.store().diskId()).isEqualTo(diskId);
         workload.checkEverything();
+    }
+
+    @Test
+    @ExpectedToFail("The store stops when it can't open a file, as at any other failure of its disk")
+    void aRunningStoreOutlastsABriefShortage() throws IOException {
+        Workload workload = new Workload(1);
+        for (int shortage = 0; shortage < 20; shortage++) {
+            workload.disk().refuseOpens(shortage, 3);
+            try {
+                workload.run(100);
+            } catch (FileSystemException failedRead) {
+                workload.settle();
+            }
+            assertThat(workload.running().failures).isEmpty();
+        }
     }
 }

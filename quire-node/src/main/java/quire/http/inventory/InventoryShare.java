@@ -77,8 +77,8 @@ public record InventoryShare(
                             journal.retainedBytes(id),
                             journal.gaps(id)));
                     written.add(route);
-                } else if (index == 0 && topic.partitionCount() > topic.firstPartitionCount()) {
-                    // Its queues show which groups the added partitions await.
+                } else if (index == 0) {
+                    // Its queues show which groups have started on the topic, and which the added partitions await.
                     written.add(route);
                 }
             }

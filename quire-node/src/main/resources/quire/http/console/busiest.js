@@ -1,5 +1,6 @@
 // The cluster's busiest tenants and partitions.
 import { byId, byteRate, count, element, faint } from './page.js';
+import { replace } from './panel.js';
 import { link, linkTo } from './place.js';
 import { plainTable } from './table.js';
 
@@ -9,7 +10,7 @@ function showRanking(id, rows, format, none) {
     bar.style.width = `${100 * value / rows[0][1]}%`;
     return [name, bar, format(value)];
   });
-  byId(id).replaceChildren(rows.length ? plainTable(cells) : faint(none));
+  replace(byId(id), rows.length ? plainTable(cells) : faint(none));
 }
 
 export function showBusiest({ writers, readers, requesters, throttled, partitions }) {

@@ -3,7 +3,8 @@ import { box, button, notice, present } from './page.js';
 
 const REFRESH_MILLIS = 5000;
 
-function replace(made, children) {
+/** Keeps the focus on the control with the same text. */
+export function replace(made, children) {
   const focused = made.contains(document.activeElement) && document.activeElement.textContent;
   made.replaceChildren(...present(children));
   [...made.querySelectorAll('a, button')].find(control => control.textContent === focused)?.focus({ preventScroll: true });

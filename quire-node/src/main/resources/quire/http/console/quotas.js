@@ -32,4 +32,6 @@ function quotaTable(limits, { use, complete }) {
   return [!complete && notice('Some nodes or partitions didn\'t answer, so use may be higher.'), table(columns, rows)];
 }
 
-export const quotaPanel = ({ name, quotas }) => Object.assign(panel(() => api('account/use', { tenant: name }), found => quotaTable(quotas, found)), { id: 'quotas' });
+export const quotaPanel = ({ name }) => Object.assign(panel(
+  () => Promise.all([api('account', { tenant: name }), api('account/use', { tenant: name })]),
+  ([{ quotas }, found]) => quotaTable(quotas, found)), { id: 'quotas' });

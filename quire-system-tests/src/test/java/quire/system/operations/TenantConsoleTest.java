@@ -239,6 +239,28 @@ class TenantConsoleTest {
     }
 
     @Test
+    void aNewQueueAndANewQuotaAreShownAtOnce() throws Exception {
+        ClientLogin fresh = SECURITY.createTenants(List.of("fresh")).getFirst();
+        try {
+            assertThat(call("POST", "api/queue/create?name=mail", fresh).statusCode())
+                    .isEqualTo(200);
+            Await.until(
+                    "the topic's queue is listed",
+                    PATIENCE,
+                    () -> call("GET", "api/list/queues?topic=mail", fresh)
+                            .body()
+                            .contains("\"total\":1"));
+
+            logIn(fresh, "");
+            browser.awaitText("#quotas", "of 4,000");
+            SECURITY.quire("tenant", "quota", "fresh", "partitions=77").checked();
+            browser.awaitText("#quotas", "of 77");
+        } finally {
+            SECURITY.quire("tenant", "delete", "fresh", "--with-topics").checked();
+        }
+    }
+
+    @Test
     void aTenantSeesItsUsageQuotasLoginsAndWhyItWasRefused() throws Exception {
         try (var restricted = producer(REPORTS);
                 var owner = producer(acme)) {
