@@ -7,6 +7,6 @@
 
 **Fix.** A leader refuses a call whose node's metadata is older than the queue's attributes, as it does for rights. Once that node has caught up, it makes the request again by the new ones. A refusal for size first waits for a controller's word.
 
-**Test.** `SqsLateChangesTest.aNodeThatHasNotHeardOfNewAttributesStoresNothingByTheOld`.
+**Tests.** `SqsLateChangesTest.aNodeThatHasNotHeardOfNewAttributesStoresNothingByTheOld`, and `StaleKnowledgeTest`.
 
 **Cost.** Without a controller, a message that is too large gets 503 in place of 400.

@@ -13,6 +13,7 @@ import quire.feature.queues.SqsAnswer;
 import quire.feature.queues.SqsDesk;
 import quire.feature.queues.SqsMessage;
 import quire.feature.queues.SqsTopics;
+import quire.kafka.api.admin.TopicAdmin;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.cluster.TopicIds;
 import quire.model.WatchedFuture;
@@ -98,12 +99,16 @@ record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) 
                         call,
                         () -> locator.broker()
                                 .deleteTopics(
-                                        List.of(new AdminCommand.DeleteTopic(
-                                                queues.require(call, name, AclOperation.DELETE)
-                                                        .number())),
-                                        CONTROLLER_TIMEOUT_MILLIS,
-                                        call.cancellation)),
+                                        List.of(deletionOf(name, call)), CONTROLLER_TIMEOUT_MILLIS, call.cancellation)),
                 call);
+    }
+
+    /** To one who repeats a deletion, "no such queue" means that it is done. So that waits for the leaders too. */
+    private AdminCommand.DeleteTopic deletionOf(String name, SqsCall call) {
+        return call.may(AclOperation.DELETE, name) && queues.find(call, name) == null
+                ? TopicAdmin.DELETION_OF_NOTHING
+                : new AdminCommand.DeleteTopic(
+                        queues.require(call, name, AclOperation.DELETE).number());
     }
 
     private Action.Step setAttributes(SqsCall call, Parameters parameters) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,6 +33,9 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
     private static final int REPLY_BYTES_PER_MESSAGE = 1 << 10;
 
     private record Change(ReceiptHandle handle, int hideMillis) {}
+
+    private record Asked(
+            int most, OptionalInt hideSeconds, OptionalInt waitSeconds, Selection selection, long sinceNanos) {}
 
     /** The names of the attributes that a receive asks for. */
     private record Selection(List<String> system, List<String> own) {
@@ -73,17 +77,37 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
                 parameters.texts("MessageAttributeNames"));
         // It means nothing to a standard queue.
         parameters.optionalText("ReceiveRequestAttemptId");
-        return () -> queues.with(call, name, AclOperation.READ, topic -> {
+        return () -> poll(
+                call,
+                name,
+                new Asked(
+                        most,
+                        hideSeconds,
+                        waitSeconds,
+                        selection,
+                        call.loop().clock().nanos()));
+    }
+
+    /** It begins again, for the rest of its wait, if it has gone by a visibility timeout that the queue no longer has. */
+    private CompletableFuture<Map<String, Object>> poll(SqsCall call, String name, Asked asked) {
+        return queues.with(call, name, AclOperation.READ, topic -> {
+            int waitMillis = 1000 * asked.waitSeconds.orElse(QueueAttribute.WAIT.of(topic));
+            long waitedMillis =
+                    TimeUnit.NANOSECONDS.toMillis(call.loop().clock().nanos() - asked.sinceNanos);
             var wanted = new SqsDesk.Wanted(
-                    most,
+                    asked.most,
                     Math.min(MAX_REPLY_BYTES, call.tenancy.share().replies().allowance()),
-                    1000 * hideSeconds.orElse(QueueAttribute.VISIBILITY.of(topic)),
-                    1000 * waitSeconds.orElse(QueueAttribute.WAIT.of(topic)));
-            SqsDesk.Poll poll = desk.receive(topic, wanted, readerOf(call, topic));
+                    1000 * asked.hideSeconds.orElse(QueueAttribute.VISIBILITY.of(topic)),
+                    waitMillis == 0 ? 0 : (int) Math.max(1, waitMillis - waitedMillis));
+            List<QueueAttribute> used = asked.hideSeconds.isPresent() ? List.of() : List.of(QueueAttribute.VISIBILITY);
+            SqsDesk.Poll poll = desk.receive(topic, wanted, queues.unlessOutdated(readerOf(call, topic), topic, used));
             call.whenHurried(poll::hurry);
             return poll.answer()
                     .thenComposeAsync(
-                            answer -> deliver(call, topic, QueueAccess.requireOk(answer), selection), call.loop());
+                            answer -> answer.result() == SqsResult.OUTDATED
+                                    ? poll(call, name, asked)
+                                    : deliver(call, topic, QueueAccess.requireOk(answer), asked.selection),
+                            call.loop());
         });
     }
 

@@ -2,6 +2,7 @@ package quire.kafka;
 
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +111,9 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     /** What {@link #confirmRevocations} answers. */
     public volatile AdminResult revocationsHeard = AdminResult.OK;
+
+    /** Unless it is OK, every deletion gets it, whatever the controller has done. */
+    public volatile AdminResult deletionsHeard = AdminResult.OK;
 
     /** What {@link #sync} answers. Tests put a pending or a false one here. */
     public volatile CompletableFuture<Boolean> synced = CompletableFuture.completedFuture(true);
@@ -479,7 +483,9 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     @Override
     public CompletableFuture<List<AdminResult>> deleteTopics(
             List<AdminCommand.DeleteTopic> commands, long timeoutMillis, RequestCancellation cancellation) {
-        return administer(List.copyOf(commands), timeoutMillis, cancellation);
+        return administer(List.copyOf(commands), timeoutMillis, cancellation)
+                .thenApply(results ->
+                        deletionsHeard.isOk() ? results : Collections.nCopies(results.size(), deletionsHeard));
     }
 
     /** By default it records nothing. */

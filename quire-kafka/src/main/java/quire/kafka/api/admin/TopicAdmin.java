@@ -53,8 +53,10 @@ import quire.model.metadata.Topic;
  * deleted and made again.
  */
 public record TopicAdmin(PartitionLocator locator, KafkaConfig config) {
+    /** It is answered once no leader can serve any topic that has been deleted. */
+    public static final AdminCommand.DeleteTopic DELETION_OF_NOTHING = new AdminCommand.DeleteTopic(-1);
+
     private static final int MAX_FRAME_BYTES = 4 << 20;
-    private static final AdminCommand DELETION_OF_NOTHING = new AdminCommand.DeleteTopic(-1);
     private static final int AUTO_CREATE_TIMEOUT_MILLIS = 2000;
 
     public List<ApiSpec> specs() {
