@@ -48,6 +48,7 @@ public final class AdminCallers {
             case AdminCommand.DeleteTopic delete -> ownerOf(delete.number(), catalog);
             case AdminCommand.GrowTopic grow -> ownerOf(grow.number(), catalog);
             case AdminCommand.ConfigureTopic configure -> ownerOf(configure.number(), catalog);
+            case AdminCommand.MakeRoomForLetters room -> ownerOf(room.number(), catalog);
             case AdminCommand.ConfigureGroup configure -> Topic.tenantOf(configure.group());
             case TenantCommand.SelfService own -> own.asker().tenant();
             default -> OPERATOR;

@@ -107,6 +107,7 @@ public final class AdminCommandExecutor {
                     AdminCommand.GrowTopic _,
                     AdminCommand.ConfigureTopic _,
                     AdminCommand.ConfigureGroup _,
+                    AdminCommand.MakeRoomForLetters _,
                     AdminCommand.ReserveProducerIds _,
                     TenantCommand _ -> true;
             default -> false;
@@ -129,6 +130,7 @@ public final class AdminCommandExecutor {
                 case AdminCommand.DeleteTopic(long number) -> catalog.delete(number);
                 case AdminCommand.GrowTopic grow -> catalog.grow(grow);
                 case AdminCommand.ConfigureTopic configure -> catalog.configure(configure);
+                case AdminCommand.MakeRoomForLetters(long number) -> catalog.prepareForDeadLetters(number);
                 case AdminCommand.ConfigureGroup configure ->
                     tenants.unlessDeleted(configure.group(), configure.tenantId(), () -> configureGroup(configure));
                 case AdminCommand.ReserveProducerIds(int count) -> reserveProducerIds(count);

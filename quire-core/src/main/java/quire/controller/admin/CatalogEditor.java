@@ -144,11 +144,18 @@ final class CatalogEditor {
 
     /** A dead letter is as large as its own topic let its message be. */
     void prepareForDeadLetters(String name) {
-        if (named(name) instanceof Topic named
-                && current(named.number()) instanceof Topic topic
-                && topic.largestBatchBytes() < BatchBytes.MAX_BYTES) {
-            put(topic.withRoomForAnyBatch());
+        if (named(name) instanceof Topic named) {
+            prepareForDeadLetters(named.number());
         }
+    }
+
+    AdminResult prepareForDeadLetters(long number) {
+        if (!(current(number) instanceof Topic topic)) {
+            return notFound();
+        }
+        return topic.largestBatchBytes() < BatchBytes.MAX_BYTES
+                ? put(topic.withRoomForAnyBatch())
+                : AdminResult.ok(number);
     }
 
     /** As they stand with this commit's changes so far. */

@@ -54,6 +54,7 @@ public final class RecentSubjects {
             case AdminCommand.DeleteTopic delete -> topic(delete.number(), catalog);
             case AdminCommand.GrowTopic grow -> topic(grow.number(), catalog);
             case AdminCommand.ConfigureTopic configure -> topic(configure.number(), catalog);
+            case AdminCommand.MakeRoomForLetters _ -> null;
             case AdminCommand.ConfigureGroup configure -> "group " + configure.group();
             case AdminCommand.SetDuty duty -> "node " + duty.node();
             case AdminCommand.ResetCapacity reset -> "node " + reset.node();

@@ -2,7 +2,7 @@ package quire.model.entry;
 
 /** A dead letter is larger than its message, which may already fill the largest batch that a client can send. */
 public final class LetterRoom {
-    /** Earlier releases take a batch beyond {@link BatchBytes#MAX_BYTES} for damage. */
+    /** After damage to a log, earlier releases pass over a batch beyond {@link BatchBytes#MAX_BYTES}. */
     public static final int FIRST_VERSION = 4;
 
     /** For the headers that a letter gains, with the longest names. */

@@ -7,6 +7,7 @@ import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Kinds;
 import quire.model.codec.Since;
+import quire.model.entry.LetterRoom;
 
 /** Something asked of the controller. A {@link Receipt} keeps it from being carried out twice. */
 public sealed interface AdminCommand
@@ -15,6 +16,7 @@ public sealed interface AdminCommand
                 AdminCommand.GrowTopic,
                 AdminCommand.ConfigureTopic,
                 AdminCommand.ConfigureGroup,
+                AdminCommand.MakeRoomForLetters,
                 AdminCommand.ReserveProducerIds,
                 AdminCommand.SetDuty,
                 AdminCommand.ResetCapacity,
@@ -41,6 +43,10 @@ public sealed interface AdminCommand
     }
 
     record DeleteTopic(long number) implements AdminCommand {}
+
+    /** From now on the topic's readers are to expect the largest batches. Its settings stay as they are. */
+    @Since(LetterRoom.FIRST_VERSION)
+    record MakeRoomForLetters(long number) implements AdminCommand {}
 
     record GrowTopic(long number, int partitions) implements AdminCommand {}
 
@@ -106,6 +112,11 @@ public sealed interface AdminCommand
                             .int64(m.salt())
                             .int64(m.tenantId()),
                     in -> new CreateTopic(in.string(), in.int32(), in.strings(), in.int64(), in.int64()))
+            .add(
+                    21,
+                    MakeRoomForLetters.class,
+                    (m, out) -> out.int64(m.number()),
+                    in -> new MakeRoomForLetters(in.int64()))
             .add(1, DeleteTopic.class, (m, out) -> out.int64(m.number()), in -> new DeleteTopic(in.int64()))
             .add(
                     2,

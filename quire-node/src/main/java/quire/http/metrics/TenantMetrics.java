@@ -98,6 +98,13 @@ public final class TenantMetrics {
 
     private void queue(Inventory.QueueRow row) {
         String[] queue = {"queue", caller.namespace().toShort(row.name()), "api", row.sqs() ? "sqs" : "kafka"};
+        if (!row.sqs()) {
+            out.gauge("quire.own.queue.workers", row.workers(), "A share group's members.", queue);
+        }
+        if (row.topics().isEmpty()) {
+            // Jobs may wait in a topic that it hasn't started on, so 0 could be false.
+            return;
+        }
         out.gauge("quire.own.queue.waiting.messages", row.waiting(), "Ready for a worker, or unexamined.", queue);
         out.gauge(
                 "quire.own.queue.unexamined.messages",
@@ -118,8 +125,5 @@ public final class TenantMetrics {
                 "Kept for a redrive after their last delivery.",
                 queue);
         out.counter("quire.own.queue.dead.letters", row.dead(), "Since the queue's start or last reset.", queue);
-        if (!row.sqs()) {
-            out.gauge("quire.own.queue.workers", row.workers(), "A share group's members.", queue);
-        }
     }
 }

@@ -224,6 +224,27 @@ class NewTenantTest {
     }
 
     @Test
+    void aQueueWhoseTopicWasDeletedHasNoCountInTheMetrics() throws Exception {
+        ClientLogin login = signUp("remaker");
+        assertThat(call("queue/create?name=jobs&partitions=1", login, "").statusCode())
+                .isEqualTo(200);
+        try (var producer =
+                new KafkaProducer<>(SECURITY.settings(login), new StringSerializer(), new StringSerializer())) {
+            producer.send(new ProducerRecord<>("jobs", "job")).get();
+        }
+        awaitScrape(login, "quire_own_queue_waiting_messages{");
+
+        try (Admin admin = Admin.create(SECURITY.settings(login))) {
+            admin.deleteTopics(List.of("jobs")).all().get();
+        }
+
+        Await.until("only its workers are counted", PATIENCE, () -> {
+            String scrape = get("metrics", login);
+            return scrape.contains("quire_own_queue_workers{") && !scrape.contains("quire_own_queue_waiting_messages{");
+        });
+    }
+
+    @Test
     void jobsInAnAddedPartitionCountBeforeAnyWorkerHasCome() throws Exception {
         ClientLogin login = signUp("grower");
         assertThat(call("queue/create?name=jobs&partitions=1", login, "").statusCode())

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -201,6 +202,25 @@ class SqsTest {
 
         assertThat(letter.messageId()).isEqualTo(message.messageId());
         assertThat(letter.attributesAsStrings()).containsEntry("SentTimestamp", "1234");
+    }
+
+    @Test
+    void aKafkaProducersRecordThatIsTooLargeForSqsGetsItsDeadLetter() throws Exception {
+        TestQueue dead = TestQueue.create(sqs, "huge-dead");
+        TestQueue queue = TestQueue.create(sqs, "huge", "RedrivePolicy", dead.redrivePolicy(1));
+        CLUSTER.quire("topic", "alter", "acme.huge", "--set", "max.message.bytes=4000000")
+                .checked();
+        Map<String, Object> settings = new HashMap<>(CLUSTER.clientSettings());
+        settings.put("max.request.size", 4_000_000);
+        byte[] noise = new byte[2_000_000];
+        new Random(1).nextBytes(noise);
+        try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+            producer.send(new ProducerRecord<>("acme.huge", noise)).get();
+        }
+        queue.hide(queue.receiveOne(20), 0);
+
+        assertThat(queue.receive(0)).isEmpty();
+        assertThat(dead.receiveOne(20).body()).contains("too large for SQS");
     }
 
     @Test

@@ -17,7 +17,6 @@ import quire.kafka.batch.MessageCopies;
 import quire.kafka.batch.MessageWalk;
 import quire.kafka.batch.StoredRecords;
 import quire.kafka.names.Namespace;
-import quire.model.StepFailedException;
 import quire.model.entry.Aborts;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.LetterRoom;
@@ -45,22 +44,10 @@ final class DeadLetterBatch {
         dying.forEach(range -> causes.add(range.from(), range.to(), range));
     }
 
+    /** @throws RecordTooLargeException if the first letter doesn't fit */
     QueueHost.Letters build(MessageWalk messages) {
         CompressionType codec = BatchRewriter.codecOf(messages.batches().getFirst());
-        try {
-            return MessageCopies.fitting(codec, compression -> copy(messages, codec, compression));
-        } catch (RecordTooLargeException _) {
-            throw new StepFailedException(whyTooLarge());
-        }
-    }
-
-    private String whyTooLarge() {
-        if (postmark.target().largestBatchBytes() < BatchBytes.MAX_BYTES) {
-            return "a message is too large for the dead-letter topic's max.message.bytes";
-        }
-        return postmark.mayUseRoom()
-                ? "compressed anew, a message is larger than any batch may be"
-                : "the largest messages have room for their letters only once the upgrade is finalised";
+        return MessageCopies.fitting(codec, compression -> copy(messages, codec, compression));
     }
 
     /** It ends before a message of another codec, so that each fits its own topic again when it is redriven. */

@@ -38,7 +38,7 @@ public final class ShareApis {
 
     public ShareApis(PartitionLocator locator, Accounts accounts, CursorAllowance allowance) {
         QueueDesk desk = locator.broker().service(QueueDesk.class);
-        desk.attach(new FrontEndQueueHost(desk, accounts));
+        desk.attach(new FrontEndQueueHost(desk, locator.broker(), accounts));
         this.locator = locator;
         this.sessions = new ShareSessions(desk, allowance);
     }

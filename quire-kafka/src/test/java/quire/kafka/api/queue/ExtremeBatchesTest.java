@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.TimestampType;
@@ -128,7 +129,7 @@ class ExtremeBatchesTest {
                 .isBetween(BatchBytes.MAX_BYTES, LetterRoom.MAX_STORED_BYTES);
         assertThatThrownBy(() ->
                         letterOfFirst(batch, new QueueHost.Postmark(JOBS, 0, "acme.g", false, false, roomy, false)))
-                .hasMessageContaining("finalised");
+                .isInstanceOf(RecordTooLargeException.class);
     }
 
     private static BatchBytes letterOfFirst(BatchBytes batch, QueueHost.Postmark postmark) {
