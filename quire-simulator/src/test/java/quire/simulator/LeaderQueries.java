@@ -218,7 +218,7 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
             }
             int startEpoch = start < next ? history().epochAt(start) : epoch();
             int said = led.startEpoch(route.pieceId());
-            // Any epoch up to that of the first survivor is said to end after the cleaned messages.
+            // Any epoch up to that of the first survivor is said to end no sooner than the copy starts.
             boolean isRight = start < history().cleaning.cleanedEnd()
                     ? said
                             <= history()
@@ -239,14 +239,17 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
 
     CompletableFuture<EpochEnd> epochEnd(int epoch) {
         long end = nextOffset();
-        long cleanedEnd = led.cleanedEnd(route.pieceId());
+        long cleanedStart = Math.min(led.startOffset(route.pieceId()), led.cleanedEnd(route.pieceId()));
         return led.findEpochEnd(partition.topic(), route, epoch).thenApply(answer -> {
             if (isAnswerable()) {
                 history().checkEpochEnd(node, epoch, answer, end);
-                // A consumer in the copy may hold too early an epoch, and would take this for truncation.
-                if (answer.offset() < cleanedEnd) {
+                // A consumer at a copy's start may hold too early an epoch, and would take a lower end for truncation.
+                boolean isEarly = answer.offset() < cleanedStart;
+                boolean isLate = history().cleaning.survivorsFrom(history().startOffset()).stream()
+                        .anyMatch(kept -> kept.offset() < answer.offset() && history().epochAt(kept.offset()) > epoch);
+                if (isEarly || isLate) {
                     throw world().violation(
-                                    "%s said that epoch %d of %s ends in a cleaned copy: %s",
+                                    "%s said that epoch %d of %s, which is cleaned, has %s",
                                     node, epoch, partition, answer);
                 }
             }

@@ -183,7 +183,7 @@ final class NodeAssembler {
                 config.copyReplyBytes(),
                 journal -> services.get(HeapRoom.class).fullness(HeapRoom.Use.PARTITIONS, journal));
         Function<Replica, PartitionReads> readsOf =
-                replica -> new PartitionReads(replica, backlogReads, history, evicted, detachedReads);
+                replica -> new PartitionReads(replica, backlogReads, history, evicted, detachedReads, host.cleanerHost());
         var leaders = new LeaderRoleAssembler(
                 messenger,
                 host,

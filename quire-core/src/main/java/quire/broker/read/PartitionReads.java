@@ -21,12 +21,15 @@ import quire.broker.history.ReadScheduler;
 import quire.broker.history.TieredReplica;
 import quire.feature.retention.TrimPoint;
 import quire.model.OffsetRange;
+import quire.model.entry.BatchBytes;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Payload;
 import quire.model.entry.SealedPiece;
 import quire.partition.Partition;
+import quire.spi.BatchFormat;
 import quire.spi.BatchSource;
+import quire.spi.CleanerHost;
 import quire.spi.EvictedBatches;
 import quire.storage.Replica;
 
@@ -41,13 +44,16 @@ public final class PartitionReads {
     private final EvictedBatches evicted;
     private final DetachedReads detached;
     private final TieredReplica tiers;
+    private final CleanerHost cleaner;
 
     public PartitionReads(
             Replica replica,
             BacklogReads backlogReads,
             HistoryReader history,
             EvictedBatches evicted,
-            DetachedReads detached) {
+            DetachedReads detached,
+            CleanerHost cleaner) {
+        this.cleaner = cleaner;
         this.replica = replica;
         this.backlogReads = backlogReads;
         this.history = history;
@@ -220,10 +226,14 @@ public final class PartitionReads {
         if (last <= epoch) {
             return completedFuture(new EpochEnd(last, end));
         }
-        if (held.piece().lastCopy() instanceof SealedPiece copy && copy.lastEpoch() > epoch) {
-            // The epoch's last messages may be gone, and a consumer that has read them would take an earlier end for
-            // truncation.
-            return completedFuture(new EpochEnd(epoch, copy.endOffset()));
+        for (SealedPiece copy : held.piece().history()) {
+            if (copy.isCopy() && !copy.isEmpty() && copy.lastEpoch() > epoch) {
+                return unlessTrimmed(
+                        searchCopyByEpoch(tenant, pieceId, copy, epoch),
+                        pieceId,
+                        copy.startOffset(),
+                        () -> searchByEpoch(tenant, pieceId, epoch, presentEpoch));
+            }
         }
         // A trim empties the list before it changes this, so with a row that retains anything it is the piece's first.
         int firstOpenEpoch = held.startEpoch();
@@ -251,6 +261,30 @@ public final class PartitionReads {
         return PieceLookups.freshEpochEnd(replica, pieceId, epoch) instanceof EpochEnd fresh
                 ? completedFuture(fresh)
                 : tiers.findEpochEnd(tenant, pieceId, epoch);
+    }
+
+    /**
+     * A cleaned batch also spans the removed offsets before its first record, which may have been the epoch's last. A consumer that has read
+     * them would take an earlier end for truncation, so the end is that record's offset.
+     */
+    private CompletableFuture<EpochEnd> searchCopyByEpoch(String tenant, long pieceId, SealedPiece copy, int epoch) {
+        CompletableFuture<Long> laterFrom = copy.startEpoch() > epoch
+                ? completedFuture(copy.startOffset())
+                : history.findEpochEnd(tenant, pieceId, copy, epoch).thenApply(end -> Math.max(end.offset(), copy.startOffset()));
+        return laterFrom.thenCompose(from -> history.read(tenant, new BatchSource.Sealed(pieceId, copy), from, 1, true)
+                .thenApplyAsync(
+                        batches -> new EpochEnd(
+                                epoch,
+                                batches.isEmpty()
+                                        ? copy.endOffset()
+                                        : Math.max(from, firstRecordOf(batches.getFirst().bytes()))),
+                        cleaner.worker()));
+    }
+
+    private long firstRecordOf(BatchBytes cleaned) {
+        try (BatchFormat.Records records = cleaner.format().open(cleaned)) {
+            return !cleaned.isMarker() && records.next() ? records.offset() : cleaned.endOffset() - 1;
+        }
     }
 
     CompletableFuture<Payload.Trim> locate(String tenant, TrimPoint point) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.feature.compaction.Cleaner;
 import quire.feature.retention.TrimMessage;
@@ -50,6 +51,41 @@ class CompactionTest extends MovedPartitionStory {
         return orders.readRecords().stream()
                 .map(record -> record.offset() + ":" + record.text())
                 .toList();
+    }
+
+    @Test
+    void aLeaderEpochEndsWhereItDidThoughItsLastMessagesAreCleanedAway() {
+        int epoch = cleanAcrossAChangeOfLeader("jam=1");
+
+        assertThat(readAfter(ofSeconds(5))).containsExactly("0:oat=1", "2:jam=1", "4:tea=3");
+        assertThat(endOf(epoch)).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail("Nothing is kept of the later epoch's first message, so the end is that of its first survivor")
+    void aLeaderEpochEndsWhereItDidThoughTheNextOnesFirstMessagesAreCleanedAway() {
+        int epoch = cleanAcrossAChangeOfLeader("tea=2");
+
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(endOf(epoch)).isEqualTo(2);
+    }
+
+    /** Returns the earlier epoch, which has two messages. */
+    private int cleanAcrossAChangeOfLeader(String firstOfNextEpoch) {
+        write("oat=1", "tea=1");
+        int epoch = orders.route().clientEpoch(orders.row().epoch());
+        SimulatedNode leader = orders.leader();
+        leader.losePower();
+        orders.awaitLeaderOtherThan(leader);
+        cluster.healAndSettle();
+        write(firstOfNextEpoch, "tea=2", "tea=3");
+        compactPromptly();
+        return epoch;
+    }
+
+    private long endOf(int epoch) {
+        return cluster.await(orders.epochEndVia(orders.leader(), epoch)).offset();
     }
 
     @Test
