@@ -179,14 +179,27 @@ class BrokerAliasesTest {
     }
 
     @Test
-    void anAliasThatIsGivenAFurtherPartitionGetsAnotherRack() {
+    void aPartitionThatMovesToAJournalWithAnAliasGetsItsOwn() {
         node.broker.setLeader(1, OTHER_NODE);
         MetadataResponseBroker before = leaders(WIDE).getLast();
 
         node.broker.finishMove(
                 node.broker.beginMove(node.broker.cluster().catalog().topic(WIDE), 0, 1));
 
-        assertThat(leaders(WIDE)).map(MetadataResponseBroker::rack).doesNotContain(before.rack());
+        assertThat(leaders(WIDE).getLast()).isEqualTo(before);
+        assertThat(leaders(WIDE).getFirst().nodeId()).isNotIn(before.nodeId(), OTHER_NODE);
+    }
+
+    /** As with a node, that could end a consumer which is still logging in. */
+    @Test
+    void noAliasAtAReplicaGoesOrChangesWhenTheLeaderChangesAgain() {
+        node.broker.setLeader(1, OTHER_NODE);
+        node.broker.setLeader(1, InMemoryBroker.NODE);
+        var before = List.copyOf(ask(WIDE).brokers());
+
+        node.broker.setLeader(1, OTHER_NODE);
+
+        assertThat(ask(WIDE).brokers()).containsAll(before);
     }
 
     @Test
@@ -196,8 +209,8 @@ class BrokerAliasesTest {
         node.broker.finishMove(node.broker.beginMove(topic, 1, 1));
 
         assertThat(ask(SMALL, topic.name()).brokers())
-                .hasSize(3)
-                .containsExactlyElementsOf(ask(topic.name()).brokers());
+                .containsAll(ask(topic.name()).brokers())
+                .hasSizeGreaterThan(2);
     }
 
     @Test

@@ -246,7 +246,8 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
                 // A consumer at a copy's start may hold too early an epoch, and would take a lower end for truncation.
                 boolean isEarly = answer.offset() < cleanedStart;
                 boolean isLate = history().cleaning.survivorsFrom(history().startOffset()).stream()
-                        .anyMatch(kept -> kept.offset() < answer.offset() && history().epochAt(kept.offset()) > epoch);
+                        .anyMatch(kept ->
+                                kept.offset() < answer.offset() && history().epochAt(kept.offset()) > epoch);
                 if (isEarly || isLate) {
                     throw world().violation(
                                     "%s said that epoch %d of %s, which is cleaned, has %s",

@@ -182,8 +182,8 @@ final class NodeAssembler {
                 config.catchUpBytesPerSecond(),
                 config.copyReplyBytes(),
                 journal -> services.get(HeapRoom.class).fullness(HeapRoom.Use.PARTITIONS, journal));
-        Function<Replica, PartitionReads> readsOf =
-                replica -> new PartitionReads(replica, backlogReads, history, evicted, detachedReads, host.cleanerHost());
+        Function<Replica, PartitionReads> readsOf = replica ->
+                new PartitionReads(replica, backlogReads, history, evicted, detachedReads, host.cleanerHost());
         var leaders = new LeaderRoleAssembler(
                 messenger,
                 host,

@@ -270,14 +270,17 @@ public final class PartitionReads {
     private CompletableFuture<EpochEnd> searchCopyByEpoch(String tenant, long pieceId, SealedPiece copy, int epoch) {
         CompletableFuture<Long> laterFrom = copy.startEpoch() > epoch
                 ? completedFuture(copy.startOffset())
-                : history.findEpochEnd(tenant, pieceId, copy, epoch).thenApply(end -> Math.max(end.offset(), copy.startOffset()));
+                : history.findEpochEnd(tenant, pieceId, copy, epoch)
+                        .thenApply(end -> Math.max(end.offset(), copy.startOffset()));
         return laterFrom.thenCompose(from -> history.read(tenant, new BatchSource.Sealed(pieceId, copy), from, 1, true)
                 .thenApplyAsync(
                         batches -> new EpochEnd(
                                 epoch,
                                 batches.isEmpty()
                                         ? copy.endOffset()
-                                        : Math.max(from, firstRecordOf(batches.getFirst().bytes()))),
+                                        : Math.max(
+                                                from,
+                                                firstRecordOf(batches.getFirst().bytes()))),
                         cleaner.worker()));
     }
 

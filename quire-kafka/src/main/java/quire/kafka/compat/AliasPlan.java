@@ -2,12 +2,14 @@ package quire.kafka.compat;
 
 import io.netty.util.NetUtil;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -20,7 +22,10 @@ import quire.model.metadata.Routing;
 import quire.model.metadata.Topic;
 
 /**
- * The {@linkplain BrokerAliases aliases} of one Metadata answer. They follow from the metadata and the time, so all nodes give the same.
+ * The {@linkplain BrokerAliases aliases} of one Metadata answer. They follow from the metadata and the time, so all nodes list the same.
+ *
+ * <p>An alias stands for a journal, or for a partition that has just moved. It is listed at every node that may lead that, so that it needn't
+ * go when the leader changes again: kafkajs would break a connection that is logging in, which ends a consumer for good.
  *
  * <p>Each has a spelling of its node's host to itself, because kafkajs makes one broker of all that are spelt like its bootstrap address. So
  * journals share an alias where spellings are few. Its rack then tells who shares it: kafkajs takes a broker with another rack for a new one.
@@ -44,8 +49,21 @@ final class AliasPlan {
     private final long oldestUsedVersion;
     private final long oldestListedVersion;
 
-    /** By alias, a hash of what it stands for. An id that ends in 000 is of a node whose host has no other spelling. */
-    private final Int2LongMap marks = new Int2LongAVLTreeMap();
+    private static final class Alias {
+        /** The partitions that it may stand for by their ids, and the journals by their ids' complements. */
+        final LongSet members = new LongOpenHashSet();
+
+        /** Changes whenever its node gains one of them. */
+        long hashOfLed;
+
+        /** With one member it is never given a partition that it didn't have, so it needn't be replaced. */
+        long mark() {
+            return members.size() == 1 ? members.iterator().nextLong() : hashOfLed;
+        }
+    }
+
+    /** By id. One that ends in 000 is of a node whose host has no other spelling, and isn't listed. */
+    private final Map<Integer, Alias> aliases = new TreeMap<>();
 
     private final Long2IntMap aliasByPartition = new Long2IntOpenHashMap();
 
@@ -65,37 +83,29 @@ final class AliasPlan {
                 .filter(NetUtil::isValidIpV4Address)
                 .allMatch(mayMap);
         oldestUsedVersion = changes.versionBefore(USED_NANOS) + 1;
-        oldestListedVersion = changes.versionBefore(LISTED_NANOS) + 1;
+        oldestListedVersion = changes.hasAnyNodeStarted(LISTED_NANOS) ? 0 : changes.versionBefore(LISTED_NANOS) + 1;
         for (Topic topic : topics) {
             IntStream.range(0, topic.partitionCount()).forEach(index -> place(topic, index));
         }
-        // Of all journals, or each further topic that the client asks about could have it replace a broker under a
-        // send.
-        for (JournalRow row : routing.topology().journals()) {
-            if (changes.hasChanged(row, LISTED_NANOS) && isShown(row) && marks.containsKey(aliasOf(row))) {
-                mark(aliasOf(row), ~row.id(), row.epoch());
-            }
-        }
     }
 
-    /** The same for two plans only if they list the same aliases for the same partitions. It is 0 for an empty one. */
+    /** The same for two plans only if the same nodes lead what their aliases stand for. */
     long fingerprint() {
-        return marks.values().longStream().sum();
+        return aliases.values().stream().mapToLong(alias -> alias.hashOfLed).sum();
     }
 
     /** Lists the aliases, and returns the one to show as each partition's leader, for those that have one. */
     Long2IntMap addAliases() {
-        for (var alias : marks.int2LongEntrySet()) {
-            MetadataResponseBroker node = nodeOf(alias.getIntKey());
-            int spelling = alias.getIntKey() % IDS_PER_NODE;
-            if (spelling > 0) {
+        aliases.forEach((id, alias) -> {
+            MetadataResponseBroker node = nodeOf(id);
+            if (id % IDS_PER_NODE > 0) {
                 brokers.add(new MetadataResponseBroker()
-                        .setNodeId(alias.getIntKey())
-                        .setHost(HostSpellings.of(node.host(), spelling))
+                        .setNodeId(id)
+                        .setHost(HostSpellings.of(node.host(), id % IDS_PER_NODE))
                         .setPort(node.port())
-                        .setRack(marked(node.rack(), alias.getLongValue())));
+                        .setRack(marked(node.rack(), alias.mark())));
             }
-        }
+        });
         return aliasByPartition;
     }
 
@@ -105,58 +115,94 @@ final class AliasPlan {
      * @param areAliasesListed whether {@link #addAliases} sees to the nodes whose hosts have other spellings
      */
     void markNodes(boolean areAliasesListed) {
-        for (var alias : marks.int2LongEntrySet()) {
-            if (!areAliasesListed || alias.getIntKey() % IDS_PER_NODE == 0) {
-                MetadataResponseBroker node = nodeOf(alias.getIntKey());
-                node.setRack(marked(node.rack(), alias.getLongValue()));
+        aliases.forEach((id, alias) -> {
+            if (alias.hashOfLed != 0 && (!areAliasesListed || id % IDS_PER_NODE == 0)) {
+                nodeOf(id).setRack(marked(nodeOf(id).rack(), alias.hashOfLed));
             }
-        }
+        });
     }
 
     private void place(Topic topic, int index) {
         Route route = routing.routes().of(topic, index);
-        JournalRow row = routing.topology().journal(route.journal());
-        if (!isShown(row) || !hasChangedNode(route, topic.birthJournal(index), LISTED_NANOS, oldestListedVersion)) {
-            return;
+        JournalRow row = journal(route.journal());
+        int birthJournal = topic.birthJournal(index);
+        if (isListed(row)) {
+            list(~row.id(), row, row.leader(), row.epoch());
         }
-        int alias = aliasOf(row);
-        marks.putIfAbsent(alias, alias);
-        if (route.hasMoved()) {
-            mark(alias, route.partitionId(), route.piece());
+        if (hasMovedLately(route, birthJournal, this::isListed, oldestListedVersion)) {
+            int epoch = route.clientEpoch(row.epoch());
+            JournalRow from = journal(route.from());
+            list(route.partitionId(), row, row.leader(), epoch);
+            list(route.partitionId(), from, row.leader(), epoch);
+            if (isListed(from)) {
+                list(~from.id(), from, from.leader(), from.epoch());
+            }
         }
-        if (alias % IDS_PER_NODE > 0
-                && hasChangedNode(route, topic.birthJournal(index), USED_NANOS, oldestUsedVersion)) {
-            aliasByPartition.put(route.partitionId(), alias);
+        if (hasMovedLately(route, birthJournal, this::isUsed, oldestUsedVersion)) {
+            show(route, route.partitionId(), row.leader());
+        } else if (isUsed(row)) {
+            show(route, ~row.id(), row.leader());
         }
+    }
+
+    /** All nodes list what any may use, or an alias would come and go with the node that is asked. */
+    private boolean isListed(JournalRow row) {
+        return changes.hasChangedForAnyNode(row, LISTED_NANOS);
+    }
+
+    private boolean isUsed(JournalRow row) {
+        return changes.hasChanged(row, USED_NANOS);
     }
 
     /** A route tells only of its last move, which may have been within the node to which an earlier one brought it. */
-    private boolean hasChangedNode(Route route, int birthJournal, long withinNanos, long oldestVersion) {
-        JournalRow row = routing.topology().journal(route.journal());
-        return changes.hasChanged(row, withinNanos)
-                || (route.hasMoved()
-                        && route.version() >= oldestVersion
-                        && IntStream.of(route.from(), route.home(), birthJournal)
-                                .mapToObj(routing.topology()::journal)
-                                .anyMatch(earlier ->
-                                        earlier.leader() != row.leader() || changes.hasChanged(earlier, withinNanos)));
+    private boolean hasMovedLately(
+            Route route, int birthJournal, Predicate<JournalRow> hasChanged, long oldestVersion) {
+        int leader = journal(route.journal()).leader();
+        return route.hasMoved()
+                && route.version() >= oldestVersion
+                && IntStream.of(route.journal(), route.from(), route.home(), birthJournal)
+                        .mapToObj(this::journal)
+                        .anyMatch(row -> row.leader() != leader || hasChanged.test(row));
     }
 
-    private boolean isShown(JournalRow row) {
-        return row.leader() < FIRST_ID / IDS_PER_NODE && brokers.find(row.leader()) != null;
+    /** At the leader, and at each of the journal's replicas. */
+    private void list(long member, JournalRow row, int leader, int epoch) {
+        row.replicas().forEach(node -> listAt(node, member, leader, epoch));
+        listAt(leader, member, leader, epoch);
     }
 
-    private int aliasOf(JournalRow row) {
-        int spellings = HostSpellings.countOf(brokers.find(row.leader()).host(), mayMap);
-        return FIRST_ID + row.leader() * IDS_PER_NODE + (spellings == 0 ? 0 : 1 + row.id() % spellings);
+    private void listAt(int node, long member, int leader, int epoch) {
+        if (!isShown(node)) {
+            return;
+        }
+        Alias alias = aliases.computeIfAbsent(idOf(node, member), _ -> new Alias());
+        if (alias.members.add(member) && node == leader) {
+            alias.hashOfLed += HashCommon.murmurHash3(HashCommon.murmurHash3(member) + epoch);
+        }
     }
 
-    private MetadataResponseBroker nodeOf(int alias) {
-        return brokers.find((alias - FIRST_ID) / IDS_PER_NODE);
+    private void show(Route route, long member, int leader) {
+        if (isShown(leader) && idOf(leader, member) % IDS_PER_NODE > 0) {
+            aliasByPartition.put(route.partitionId(), idOf(leader, member));
+        }
     }
 
-    private void mark(int alias, long member, int count) {
-        marks.put(alias, marks.get(alias) + HashCommon.murmurHash3(HashCommon.murmurHash3(member) + count));
+    private boolean isShown(int node) {
+        return node < FIRST_ID / IDS_PER_NODE && brokers.find(node) != null;
+    }
+
+    private int idOf(int node, long member) {
+        int spellings = HostSpellings.countOf(brokers.find(node).host(), mayMap);
+        // A topic's partitions have consecutive ids, and so do a small cluster's journals.
+        return FIRST_ID + node * IDS_PER_NODE + (spellings == 0 ? 0 : 1 + Math.floorMod(member, spellings));
+    }
+
+    private MetadataResponseBroker nodeOf(int id) {
+        return brokers.find((id - FIRST_ID) / IDS_PER_NODE);
+    }
+
+    private JournalRow journal(int id) {
+        return routing.topology().journal(id);
     }
 
     private static String marked(@Nullable String rack, long mark) {

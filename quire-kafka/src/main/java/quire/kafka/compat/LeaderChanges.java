@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import quire.broker.ClusterView;
 import quire.model.metadata.JournalRow;
+import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
 import quire.spi.ReadBarrier;
 
@@ -28,7 +29,11 @@ public final class LeaderChanges implements ClusterView.Listener {
         final Topology topology;
         final long[] changedNanos;
 
-        Seen(Topology topology, long[] changedNanos) {
+        /** When a node was last seen to have started. */
+        final long startNanos;
+
+        Seen(Topology topology, long[] changedNanos, long startNanos) {
+            this.startNanos = startNanos;
             this.topology = topology;
             this.changedNanos = changedNanos;
         }
@@ -38,6 +43,11 @@ public final class LeaderChanges implements ClusterView.Listener {
             return row.id() < changedNanos.length
                     ? topology.journal(row.id()).leader() != row.leader()
                     : row.epoch() > FIRST_EPOCH;
+        }
+
+        boolean knows(NodeInfo node) {
+            return topology.node(node.id()) instanceof NodeInfo known
+                    && known.member().equals(node.member());
         }
 
         long changedNanos(int journal) {
@@ -50,7 +60,7 @@ public final class LeaderChanges implements ClusterView.Listener {
         this.cluster = cluster;
         this.nanos = nanos;
         originNanos = nanos.getAsLong();
-        seen = new Seen(cluster.cluster().topology(), new long[0]);
+        seen = new Seen(cluster.cluster().topology(), new long[0], 0);
         topologyChanged();
     }
 
@@ -77,13 +87,23 @@ public final class LeaderChanges implements ClusterView.Listener {
                 topology,
                 topology.journals().stream()
                         .mapToLong(row -> before.hasOtherLeader(row) ? now : before.changedNanos(row.id()))
-                        .toArray());
+                        .toArray(),
+                topology.nodes().values().stream().allMatch(before::knows) ? before.startNanos : now);
     }
 
     /** @param row may be newer than what the listener has been told of */
     boolean hasChanged(JournalRow row, long withinNanos) {
         Seen last = seen;
         return last.hasOtherLeader(row) || last.changedNanos(row.id()) >= elapsedNanos() - withinNanos;
+    }
+
+    /** Whether this node or another, having started so lately, may take the journal to have changed its leader. */
+    boolean hasChangedForAnyNode(JournalRow row, long withinNanos) {
+        return hasChanged(row, withinNanos) || (row.epoch() > FIRST_EPOCH && hasAnyNodeStarted(withinNanos));
+    }
+
+    boolean hasAnyNodeStarted(long withinNanos) {
+        return seen.startNanos >= elapsedNanos() - withinNanos;
     }
 
     /** A version of the metadata that this node had at least so long ago, or -1 if it knows of none. */

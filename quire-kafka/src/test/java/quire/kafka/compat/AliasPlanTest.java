@@ -62,6 +62,21 @@ class AliasPlanTest {
     }
 
     @Test
+    void theOtherNodesListWhatANodeThatHasJustStartedUsesForAnOldChange() {
+        give(1);
+        nanos.addAndGet(TimeUnit.HOURS.toNanos(1));
+        broker.addNode(OTHER_NODE, 9093);
+        changes.topologyChanged();
+        assertThat(plan("10.0.0.2", new LeaderChanges(broker, nanos::get)).addAliases())
+                .isNotEmpty();
+        var listed = List.copyOf(brokers);
+
+        assertThat(plan("10.0.0.2", changes).addAliases()).isEmpty();
+
+        assertThat(brokers).containsExactlyElementsOf(listed);
+    }
+
+    @Test
     void journalsShareAnAliasUnderANewRackWhereTheHostHasOneOtherSpelling() {
         give(1);
         plan("n2", changes).addAliases();
