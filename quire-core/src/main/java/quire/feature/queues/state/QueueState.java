@@ -225,12 +225,12 @@ public final class QueueState {
         }
         update.handouts().forEach(handouts::put);
         update.consignment().forEach(this::consign);
-        forgetSendingsIfEmpty();
+        forgetFinishedSendings();
     }
 
-    private void forgetSendingsIfEmpty() {
+    private void forgetFinishedSendings() {
+        handouts.keepOnlyWith(offset -> unfinished.get(offset) != null);
         if (unfinished.isEmpty()) {
-            handouts.clear();
             consignment = null;
         }
     }
@@ -265,7 +265,7 @@ public final class QueueState {
                 - delays.from(startOffset).count();
         nextOffset = Math.max(nextOffset, startOffset);
         delays = delays.from(startOffset);
-        forgetSendingsIfEmpty();
+        forgetFinishedSendings();
     }
 
     /** See {@link QueueEntry.NoteUnattended}. */
