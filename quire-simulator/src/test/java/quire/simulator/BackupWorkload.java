@@ -126,7 +126,7 @@ final class BackupWorkload implements Workload {
     private void noteUnsaved(long briefMillis) {
         Catalog catalog = cluster.consensus.committed().catalog();
         for (Topic topic : catalog.topics()) {
-            long keptMillis = catalog.tenants().retentionMillis(topic);
+            long keptMillis = catalog.tenants().keptMillis(topic);
             if (!topic.cleanup().compacts() && keptMillis >= 0 && keptMillis <= briefMillis) {
                 unsaved.add(topic.number());
             }

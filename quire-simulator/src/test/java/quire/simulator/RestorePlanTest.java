@@ -137,6 +137,8 @@ class RestorePlanTest extends RestoreStory {
                 .getFirst();
         SimulatedPartition full = old.createTopic("shop.full", 1, Map.of("retention.bytes", "8000"))
                 .getFirst();
+        // So that each backup comes between two uploads.
+        old.runFor(ofMillis(PERIOD_MILLIS / 2));
         writeFor(5 * PERIOD_MILLIS, orders, full);
         old.bucket().refuse(key -> key.contains("/catalog/"));
         deleteRecords(orders, 10);

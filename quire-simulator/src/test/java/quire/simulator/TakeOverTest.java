@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.feature.tiering.bucket.PrefixOwner;
 import quire.spi.BucketSettings;
 
@@ -124,6 +126,53 @@ class TakeOverTest {
         second.await(PrefixOwner.inherit(second.bucket().under(Remains.of(first).prefix()), 77));
 
         assertThatThrownBy(() -> restore(second)).hasMessageContaining("may be missing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theWaitForAnAnswerGoesByTheOldClustersPeriod(boolean isOfAnEarlierRelease) {
+        SimulatedCluster slow = SimulatedCluster.withNodes(3)
+                .bucket(new BucketSettings(500, 20_000, 16 << 10, 2 << 10, 1 << 20, 1_200_000))
+                .start();
+        slow.createPartition("shop.orders");
+        slow.runFor(ofSeconds(180));
+        Remains remains = Remains.of(slow);
+        remains.objects().keySet().removeIf(key -> isOfAnEarlierRelease && key.contains("/period-"));
+        SimulatedCluster trial = new Remains(
+                        remains.objects(),
+                        remains.clusterId(),
+                        remains.prefix(),
+                        remains.wallMillis(),
+                        Remains.of(first).settings())
+                .restore(-1, OptionalLong.empty(), UnaryOperator.identity())
+                .cluster();
+        trial.runFor(ofSeconds(3));
+        // Its nodes have only just looked.
+        trial.bucket().beforeChanging(key -> {
+            if (key.contains("/probe-")) {
+                trial.world.after(
+                        20 * World.SECOND, () -> trial.bucket().objects().put(key + "-alive", new byte[1]));
+            }
+        });
+
+        assertThatThrownBy(() -> Remains.takeOver(trial)).hasMessageContaining("is still running");
+    }
+
+    @Test
+    void anotherRestoredClusterThatLooksLessOftenSaysSoUnderTheOldPrefix() {
+        Remains remains = Remains.of(first);
+        SimulatedCluster slow = new Remains(
+                        remains.objects(),
+                        remains.clusterId(),
+                        remains.prefix(),
+                        remains.wallMillis(),
+                        new BucketSettings(500, 20_000, 16 << 10, 2 << 10, 1 << 20, 1_200_000))
+                .restore(-1, OptionalLong.empty(), UnaryOperator.identity())
+                .cluster();
+        slow.runFor(ofSeconds(3));
+
+        assertThat(slow.bucket().objects().keySet())
+                .anyMatch(key -> key.startsWith(remains.prefix()) && key.endsWith("/period-20000"));
     }
 
     @Test

@@ -11,9 +11,7 @@ record RetentionLimits(long ageMillis, long bytes) {
 
     static RetentionLimits of(Topic topic, Catalog catalog) {
         boolean deletes = topic.cleanup().deletes();
-        long age = deletes
-                ? catalog.tenants().retentionMillis(topic)
-                : catalog.tenants().retentionCapMillis(topic);
+        long age = catalog.tenants().keptMillis(topic);
         return new RetentionLimits(
                 ageOrNoLimit(age), !deletes || topic.retentionBytes() < 0 ? NO_LIMIT : topic.retentionBytes());
     }

@@ -121,6 +121,11 @@ public final class Tenants {
         return cap != Quota.UNLIMITED && (own < 0 || own > cap) ? cap : own;
     }
 
+    /** How long its messages are really kept, or a negative number for no limit. Its own retention counts only if its policy deletes. */
+    public long keptMillis(Topic topic) {
+        return topic.cleanup().deletes() ? retentionMillis(topic) : retentionCapMillis(topic);
+    }
+
     /** A topic that is only compacted has none, since a key's last value is wanted however old it is. */
     public long retentionCapMillis(Topic topic) {
         boolean isTable = topic.cleanup().compacts() && !topic.cleanup().deletes();

@@ -85,7 +85,7 @@ final class HostedShard implements GroupWork {
         this.tenants = new ShardTenants(catalog.tenants(), deletions::evict, scheduler.housekeeping());
         this.transactions = new ShardTransactions(
                 log, tenants, catalog, scheduler, offsets -> write(null, () -> new CoordinatorResult<>(offsets)));
-        this.timers = new GroupTimers(library.timer(), log.index()::charge, this, this::groupOfTimer);
+        this.timers = new GroupTimers(library.timer(), log::nowMillis, log.index()::charge, this, this::groupOfTimer);
         this.patterns = new PatternTasks(this, library.matcher(), catalog);
     }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -29,6 +30,7 @@ public final class GroupTimers implements CoordinatorTimer<CoordinatorRecord> {
             List.of("heartbeat-", "session-timeout-", "rebalance-timeout-", "join-", "sync-");
 
     private final Timer wheel;
+    private final LongSupplier journalMillis;
     private final ObjLongConsumer<String> memory;
     private final GroupWork work;
     private final Function<String, @Nullable String> groupOfKey;
@@ -38,10 +40,12 @@ public final class GroupTimers implements CoordinatorTimer<CoordinatorRecord> {
     /** @param memory charges so many bytes to a group */
     public GroupTimers(
             Timer wheel,
+            LongSupplier journalMillis,
             ObjLongConsumer<String> memory,
             GroupWork work,
             Function<String, @Nullable String> groupOfKey) {
         this.wheel = wheel;
+        this.journalMillis = journalMillis;
         this.memory = memory;
         this.work = work;
         this.groupOfKey = groupOfKey;
@@ -80,7 +84,12 @@ public final class GroupTimers implements CoordinatorTimer<CoordinatorRecord> {
         }
         Timeout previous = byKey.get(key);
         String groupId = previous == null ? groupOfKey.apply(key) : previous.groupId;
-        Timeout timeout = new Timeout(key, groupId, unit.toMillis(delay), retry ? retryMillis : -1, operation);
+        long delayMillis = unit.toMillis(delay);
+        if (key.equals(GroupCoordinatorServices.EXPIRY_TIMER)) {
+            // By the journal's clock, or coordinators that each last less than the period would never look.
+            delayMillis -= journalMillis.getAsLong() % delayMillis;
+        }
+        Timeout timeout = new Timeout(key, groupId, delayMillis, retry ? retryMillis : -1, operation);
         byKey.put(key, timeout);
         if (previous == null) {
             timeout.charge(1);

@@ -5,8 +5,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.feature.tiering.SimulatedBucket.Fault;
 import quire.feature.tiering.state.Tiers;
@@ -55,6 +57,33 @@ class TieringAfterALossTest extends TieringStory {
         cluster.runFor(ofSeconds(5));
         assertThat(watch.objectsHolding("lost with the disks")).isEmpty();
         assertThat(warnings()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, false", "100, true", "200, true"})
+    void consumersGetPastEvictedMessagesThatTheLostEntriesHadDeleted(int deleted, boolean areRunsGoneToo) {
+        List<String> texts = orders.fill(200);
+        awaitEvicted();
+        cluster.runFor(ofSeconds(3));
+        c.kill();
+        orders.awaitInSync(a, b);
+        List<String> runs =
+                tiers().map().runs().stream().map(run -> run.object().key()).toList();
+        bucket.protect(key -> !areRunsGoneToo && runs.contains(key));
+        String firstObject = objects().getFirst();
+        cluster.await(orders.trimVia(orders.leader(), deleted));
+        await(() -> !bucket.objects().containsKey(firstObject), PASS.multipliedBy(4));
+        orders.forfeitPromises();
+
+        goOnFromC();
+        await(() -> state().startOffset(orders.id()) > 0, ofSeconds(60));
+
+        orders.produce("after the loss").awaitAcknowledged();
+        assertThat(orders.consumeAll())
+                .endsWith(Stream.concat(texts.stream().skip(deleted), Stream.of("after the loss"))
+                        .toArray(String[]::new));
+        cluster.runFor(ofSeconds(10));
+        assertThat(warnings()).noneMatch(warning -> warning.contains("map") || warning.contains("damaged"));
     }
 
     @Test

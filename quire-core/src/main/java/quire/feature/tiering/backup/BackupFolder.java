@@ -55,14 +55,24 @@ public final class BackupFolder {
 
     /** The newest first. */
     public CompletableFuture<List<BackupName>> list() {
-        return listAll(bucket, folder).thenApply(all -> {
-            List<BackupName> names = new ArrayList<>();
-            for (Bucket.Listed each : all) {
-                BackupName.parse(each.key().substring(folder.length()), each.sizeBytes())
-                        .ifPresent(names::add);
-            }
-            return names;
-        });
+        return listAll(bucket, folder).thenApply(this::namesAmong);
+    }
+
+    /** It takes one request. */
+    CompletableFuture<Optional<BackupName>> newest() {
+        return bucket.list(folder, "")
+                .thenApply(page -> namesAmong(page).stream().findFirst());
+    }
+
+    private List<BackupName> namesAmong(List<Bucket.Listed> keys) {
+        return keys.stream()
+                .flatMap(each -> BackupName.parse(each.key().substring(folder.length()), each.sizeBytes()).stream())
+                .toList();
+    }
+
+    @Override
+    public String toString() {
+        return folder;
     }
 
     static CompletableFuture<List<Bucket.Listed>> listAll(Bucket bucket, String folder) {

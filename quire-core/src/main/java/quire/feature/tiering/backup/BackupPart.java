@@ -79,7 +79,7 @@ public final class BackupPart implements JournalPart {
             return;
         }
         if (ofCatalog == null) {
-            ofCatalog = new CatalogBackups(node, journal::nowMillis);
+            ofCatalog = CatalogBackups.ofFirstJournal(node, journal);
         }
         ofCatalog.tick();
     }
@@ -162,7 +162,7 @@ public final class BackupPart implements JournalPart {
     }
 
     boolean holdsPasses() {
-        return ofJournal != null && ofJournal.holdsPasses();
+        return ofJournal == null || ofJournal.holdsPasses();
     }
 
     long oldestKeptPosition() {

@@ -39,6 +39,9 @@ final class BackupPruner {
 
     void add(BackupName backup) {
         known.add(backup);
+        if (oldestKept != null && oldestKept.history() < backup.history()) {
+            oldestKept = null;
+        }
     }
 
     /** No kept backup needs an object that was retired before this position. */
@@ -51,7 +54,8 @@ final class BackupPruner {
     CompletableFuture<Void> prune(ControlLog log, Set<ObjectName> inUse) {
         List<BackupName> old = BackupFolder.madeBy(
                 known, journal.nowMillis() - bucket.settings().backupMillis());
-        if (old.isEmpty()) {
+        // Another history's positions and copies say nothing of this one's.
+        if (old.isEmpty() || old.getFirst().history() < known.getFirst().history()) {
             return completedFuture(null);
         }
         BackupName kept = old.getFirst();

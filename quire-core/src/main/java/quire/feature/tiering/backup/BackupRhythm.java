@@ -24,6 +24,7 @@ final class BackupRhythm {
     private boolean isHurried;
     private long restUntilMillis = Long.MIN_VALUE;
     private long unsavedSinceMillis = Long.MAX_VALUE;
+    private long inheritedMillis = Long.MAX_VALUE;
     private long nextSaveMillis = Long.MIN_VALUE;
     private String trouble = "";
 
@@ -56,10 +57,23 @@ final class BackupRhythm {
         isHurried = false;
     }
 
-    void onSaved(BackupName name, boolean hasEveryChange) {
-        unsavedSinceMillis = hasEveryChange ? Long.MAX_VALUE : unsavedSinceMillis;
-        nextSaveMillis = name.steadyMillis() + times.everyMillis();
+    /** The latest backup that an earlier saver made may lack all since then. That counts once this one has failed to do better. */
+    void inherit(long sinceMillis) {
+        inheritedMillis = sinceMillis;
+    }
+
+    /** @param lackedSinceMillis the time of the oldest change that it lacks, or {@code Long.MAX_VALUE} */
+    void onSaved(long begunMillis, long lackedSinceMillis) {
+        unsavedSinceMillis = lackedSinceMillis;
+        inheritedMillis = Long.MAX_VALUE;
+        boolean isBehind = lackedSinceMillis < begunMillis - 2 * times.everyMillis();
+        nextSaveMillis = begunMillis + (isBehind ? times.copyingMillis() : times.everyMillis());
         trouble = "";
+    }
+
+    /** For a backup that is no more complete than the one before. */
+    long unsavedSinceMillis() {
+        return Math.min(unsavedSinceMillis, inheritedMillis);
     }
 
     /** The age of the oldest change that no backup has. */
@@ -87,6 +101,7 @@ final class BackupRhythm {
                                                 || cause instanceof CancellationException)) {
                                     LOG.error("A backup failed, and is tried again", cause);
                                 }
+                                unsavedSinceMillis = unsavedSinceMillis();
                                 trouble = Failures.describe(failure);
                                 restUntilMillis = clock.getAsLong() + times.retryMillis();
                             }

@@ -4,7 +4,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,22 +20,22 @@ import quire.spi.NodeService;
 
 /** Has each journal's leader make its backups, and keeps the objects that they need from being deleted. */
 public final class BackupService implements NodeService {
-    private static final long LEAST_OVERDUE_MILLIS = 30_000;
-
     /** Each backup holds an object in memory. */
     final Slots slots;
 
     private final NodeContext node;
     private final BucketService bucket;
+    private final @Nullable PeriodMarker periodMarker;
     private final AtomicLong sequence = new AtomicLong();
 
-    /** Null unless it falls to this node to save the tenants of a cluster that has no journal yet. */
-    private @Nullable CatalogBackups beforeJournals;
+    /** Null unless it falls to this node to save the catalog, since journal 0 has no leader or doesn't exist yet. */
+    private @Nullable CatalogBackups standIn;
 
     BackupService(NodeContext node) {
         this.node = node;
         this.bucket = node.service(BucketService.class);
         this.slots = new Slots(2, node.engine());
+        this.periodMarker = isOn() ? new PeriodMarker(node) : null;
         if (isOn()) {
             node.service(UploadService.class)
                     .keepRetiredFrom(journal -> node.part(journal, BackupPart.class) instanceof BackupPart part
@@ -62,34 +61,41 @@ public final class BackupService implements NodeService {
 
     @Override
     public void tick() {
-        if (!isOn() || !savesBeforeJournals()) {
-            if (beforeJournals != null) {
-                beforeJournals.retire();
-                beforeJournals = null;
+        if (periodMarker != null) {
+            periodMarker.tick();
+        }
+        if (!isOn() || !standsIn()) {
+            if (standIn != null) {
+                standIn.retire();
+                standIn = null;
             }
             return;
         }
-        if (beforeJournals == null) {
-            long beganNanos = node.elapsedNanos();
-            beforeJournals =
-                    new CatalogBackups(node, () -> TimeUnit.NANOSECONDS.toMillis(node.elapsedNanos() - beganNanos));
+        if (standIn == null) {
+            standIn = CatalogBackups.standingIn(node);
         }
-        beforeJournals.tick();
+        standIn.tick();
     }
 
-    /** A cluster that has never had a tenant saves nothing, since it may be waiting to be restored into. */
-    private boolean savesBeforeJournals() {
+    private boolean standsIn() {
         Topology topology = node.cluster().topology();
-        Catalog catalog = node.cluster().catalog();
-        return topology.journals().isEmpty()
-                && (catalog.deletions() > 0
-                        || !catalog.tenants().rows().isEmpty()
-                        || !catalog.tenants().aclRows().isEmpty()
-                        || !catalog.groups().rows().isEmpty())
+        return (topology.journals().isEmpty()
+                        ? hasHadTenants()
+                        : !topology.journal(0).hasLeader())
+                && !node.cluster().audit().routesInDoubt()
                 && topology.nodes().values().stream()
                         .filter(each -> each.isRunning() && bucket.hasUsualKey(each.id()))
                         .limit(1)
                         .anyMatch(first -> first.member().equals(node.config().self()));
+    }
+
+    /** A cluster that hasn't saves nothing, since it may be waiting to be restored into. */
+    private boolean hasHadTenants() {
+        Catalog catalog = node.cluster().catalog();
+        return catalog.deletions() > 0
+                || !catalog.tenants().rows().isEmpty()
+                || !catalog.tenants().aclRows().isEmpty()
+                || !catalog.groups().rows().isEmpty();
     }
 
     /**
@@ -114,7 +120,7 @@ public final class BackupService implements NodeService {
     private Optional<BackupRhythm> slowest() {
         return Stream.concat(
                         node.parts(BackupPart.class).stream().flatMap(BackupPart::rhythms),
-                        Stream.ofNullable(beforeJournals).map(CatalogBackups::rhythm))
+                        Stream.ofNullable(standIn).map(CatalogBackups::rhythm))
                 .max(Comparator.comparingLong(BackupRhythm::lagMillis));
     }
 
@@ -142,8 +148,8 @@ public final class BackupService implements NodeService {
 
     private Optional<String> overdue() {
         return slowest()
-                .filter(rhythm -> rhythm.lagMillis()
-                        > Math.max(LEAST_OVERDUE_MILLIS, 2 * bucket.settings().uploadMillis()))
+                .filter(rhythm ->
+                        rhythm.lagMillis() > BackupTimes.of(bucket.settings()).overdueMillis())
                 .map(rhythm -> "has changes that no backup has had for %d s%s"
                         .formatted(
                                 rhythm.lagMillis() / 1000, rhythm.trouble().isEmpty() ? "" : ": " + rhythm.trouble()));

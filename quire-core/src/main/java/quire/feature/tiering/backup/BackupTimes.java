@@ -5,6 +5,8 @@ import quire.spi.BucketSettings;
 
 /** Every period of the backups. The comments give the defaults. */
 record BackupTimes(long everyMillis, long keptMillis) {
+    private static final long LEAST_OVERDUE_MILLIS = 30_000;
+
     static BackupTimes of(BucketSettings settings) {
         return new BackupTimes(settings.uploadMillis(), settings.backupMillis());
     }
@@ -17,6 +19,11 @@ record BackupTimes(long everyMillis, long keptMillis) {
     /** After half a minute of copying, a backup goes ahead without the partitions that aren't done. */
     long copyingMillis() {
         return Math.max(5L * Ticks.MILLIS, everyMillis / 10);
+    }
+
+    /** Ten minutes, which a restore may lose, and half a minute for the backup that is under way. */
+    long overdueMillis() {
+        return Math.max(LEAST_OVERDUE_MILLIS, 2 * everyMillis + Math.min(everyMillis, LEAST_OVERDUE_MILLIS));
     }
 
     /** Twenty minutes, which is twice as far as a restore goes back unless backups have failed. */

@@ -49,6 +49,7 @@ final class JournalBackups {
     private final BackupTimes times;
     private final BackupFolder folder;
     private final BackupRhythm rhythm;
+    private final BackupOrder order;
     private final ForeignCopies foreignCopies;
     private final RemovalLog removals;
     private final BackupPruner pruner;
@@ -58,6 +59,7 @@ final class JournalBackups {
     private final AtomicLong sequence;
     private WallTimes wallTimes;
     private boolean hasListed;
+    private boolean hasTried;
 
     /** Found since the latest backup began. */
     private final Set<ObjectName> lostCopies = new HashSet<>();
@@ -88,6 +90,7 @@ final class JournalBackups {
         this.rhythm = new BackupRhythm(times, journal::nowMillis, node.engine());
         this.epoch = journal.replica().state().epoch();
         this.epochId = journal.replica().state().epochId(epoch);
+        this.order = new BackupOrder(node, folder);
         this.pruner = new BackupPruner(node, journal, folder);
         this.wallTimes = WallTimes.NONE.with(
                 ledSinceMillis, bucket.earliestWallMillis() - (journal.nowMillis() - ledSinceMillis));
@@ -136,9 +139,10 @@ final class JournalBackups {
         return savedPosition;
     }
 
-    /** A bucket that fails holds up no cleaning. */
+    /** A bucket that fails holds up no cleaning, and none waits while this disk is short of space. */
     boolean holdsCleaningOf(long partitionId) {
         return lateCopies.holdsCleaningOf(partitionId)
+                && !node.isShortOfSpace()
                 && bucket.mayWrite()
                 && bucket.trouble().isEmpty();
     }
@@ -149,8 +153,9 @@ final class JournalBackups {
         }
     }
 
+    /** Only a first try at a backup shows whether a table is late. */
     boolean holdsPasses() {
-        return lateCopies.needsMapSinceAfter(journal.nowMillis() - times.passesHeldMillis());
+        return !hasTried || lateCopies.needsMapSinceAfter(journal.nowMillis() - times.passesHeldMillis());
     }
 
     void tick(ControlLog log) {
@@ -165,16 +170,18 @@ final class JournalBackups {
         }
         if (!hasListed) {
             rhythm.run(this::findEarlier);
-        } else if (now >= pruneAtMillis) {
+        } else if (savedPosition >= 0 && now >= pruneAtMillis) {
+            // Each leader does so at once, since no retired object goes before it has.
             pruneAtMillis = now + times.pruneMillis();
-            if (savedPosition >= 0) {
-                rhythm.run(() ->
-                        findLosses().thenComposeAsync(_ -> pruner.prune(log, previous.namesInUse()), node.engine()));
-            }
+            rhythm.run(() ->
+                    findLosses().thenComposeAsync(_ -> pruner.prune(log, previous.namesInUse()), node.engine()));
         } else if (isDue) {
             rhythm.run(() -> node.service(BackupService.class)
                     .slots
-                    .run(() -> findLostCopies().thenCompose(_ -> save(log))));
+                    .run(() -> order.findNewest()
+                            .thenCompose(_ -> findLostCopies())
+                            .thenCompose(_ -> save(log)))
+                    .whenCompleteAsync((_, _) -> hasTried = true, node.engine()));
         }
     }
 
@@ -189,17 +196,43 @@ final class JournalBackups {
                                 read -> {
                                     names.forEach(pruner::add);
                                     hasListed = true;
-                                    read.ifPresent(found -> wallTimes =
-                                            wallTimes.withBackups(names, found.name(), found.contents().doubtMillis));
-                                    // After an accepted loss, its copies may hold other batches than the journal now
-                                    // has at their offsets.
-                                    long lossEpoch = Math.max(
-                                            journal.row().lossEpoch(),
-                                            node.cluster().lineage().era().number());
-                                    read.filter(found -> found.name().epoch() >= lossEpoch)
-                                            .ifPresent(found -> remember(found.name(), found.contents().legacy));
+                                    rhythm.inherit(0);
+                                    read.ifPresent(found -> goOnFrom(
+                                            found.name(),
+                                            found.contents().legacy,
+                                            found.contents().doubtMillis,
+                                            names));
                                 },
                                 node.engine()));
+    }
+
+    private void goOnFrom(BackupName name, Manifest.Legacy legacy, long doubtMillis, List<BackupName> names) {
+        long lackedMillis = Math.max(0, name.wallMillis() - doubtMillis - legacy.completeMillis());
+        rhythm.inherit(Math.max(0, name.steadyMillis() - lackedMillis));
+        // After an accepted loss, its copies may hold other batches than the journal now has at their offsets.
+        boolean precedesLoss = name.epoch()
+                < Math.max(
+                        journal.row().lossEpoch(),
+                        node.cluster().lineage().era().number());
+        if (precedesLoss || isOfThisHistory(name, legacy)) {
+            wallTimes = wallTimes.withBackups(
+                    names.stream()
+                            .filter(each -> each.history() == name.history())
+                            .toList(),
+                    name,
+                    doubtMillis);
+            if (!precedesLoss) {
+                remember(name, legacy);
+            }
+        }
+    }
+
+    /** The same holds, with no loss accepted, if the cluster has gone back to copies of its folders. */
+    private boolean isOfThisHistory(BackupName name, Manifest.Legacy legacy) {
+        JournalState state = journal.replica().state();
+        return name.position() <= state.position()
+                && state.epochBefore(name.position()) == name.epoch()
+                && legacy.namesInUse().stream().allMatch(copy -> state.epochId(copy.epoch()) == copy.epochId());
     }
 
     /** Of this leader's backups. */
@@ -221,9 +254,14 @@ final class JournalBackups {
                         node.engine());
     }
 
-    /** Has the backup made again if the bucket has lost its manifest or any of its copies. */
+    /** Has the backup made again if the bucket has lost its manifest or any of its copies, or another history's outranks it. */
     private CompletableFuture<Void> findLosses() {
-        return readOrSaveAgain(latest).thenComposeAsync(_ -> findLostCopies(), node.engine());
+        return readOrSaveAgain(latest).thenCompose(_ -> order.findNewest()).thenCompose(_ -> {
+            if (latest != null && order.outranks(latest)) {
+                rhythm.hurry();
+            }
+            return findLostCopies();
+        });
     }
 
     private CompletableFuture<Void> findLostCopies() {
@@ -303,7 +341,7 @@ final class JournalBackups {
     }
 
     private CompletableFuture<Void> save(PieceListing listing, long version, long ledAtMillis) {
-        BackupName name = nameOfNow();
+        BackupName name = order.place(nameOfNow());
         rhythm.onBegun();
         previous = previous.without(lostCopies);
         lostCopies.clear();
@@ -324,7 +362,8 @@ final class JournalBackups {
         CompletableFuture<Void> proven = node.service(UploadService.class).whenProven(journal.id());
         return WatchedFuture.supplyAsync(
                         () -> new ManifestDraft(snapshot, bucket.settings(), completeMillis, before), bucket.worker())
-                .thenComposeAsync(draft -> write(name, version, draft, nameBefore, proven), bucket.worker());
+                .thenComposeAsync(
+                        draft -> write(name, version, ledAtMillis, draft, nameBefore, proven), bucket.worker());
     }
 
     /**
@@ -333,7 +372,12 @@ final class JournalBackups {
      * @param proven completes once all the uploads that the draft names have been read back
      */
     private CompletableFuture<Void> write(
-            BackupName name, long version, ManifestDraft draft, BackupName nameBefore, CompletableFuture<Void> proven) {
+            BackupName name,
+            long version,
+            long ledAtMillis,
+            ManifestDraft draft,
+            BackupName nameBefore,
+            CompletableFuture<Void> proven) {
         List<ManifestDraft.Uncopied> missing = draft.missing();
         var copier = new PieceCopier(bucket, journal.replica(), this::newName, name.steadyMillis(), missing);
         long endNanos = node.elapsedNanos() + TimeUnit.MILLISECONDS.toNanos(times.copyingMillis());
@@ -354,14 +398,16 @@ final class JournalBackups {
                         .thenApply(written -> new BackupFolder.Found<>(written, manifest.legacy())))
                 .whenCompleteAsync(
                         (written, _) -> {
-                            if (lateCopies.update(missing, copier.late()) || copier.hasMore()) {
+                            if (lateCopies.update(missing, copier.late(), written != null) || copier.hasMore()) {
                                 rhythm.hurry();
                             }
                             if (written != null) {
                                 onSaved(written.name(), written.contents(), version);
+                                rhythm.onSaved(name.steadyMillis(), lackedSinceMillis(name, draft, ledAtMillis));
                                 lateCopies.onSaved(
                                         name,
-                                        !previous.mappedAmong(copier.late()).isEmpty());
+                                        !previous.mappedAmong(copier.late()).isEmpty(),
+                                        rhythm.unsavedSinceMillis());
                             }
                             previous = previous.withCopies(draft.copiesWith(copier.made));
                             tidyAtMillis = written != null && lateCopies.isEmpty()
@@ -379,7 +425,17 @@ final class JournalBackups {
         goneCopies.values().removeIf(position -> position <= savedPosition);
         savedPosition = name.position();
         pruner.add(name);
-        rhythm.onSaved(name, lateCopies.isEmpty());
+    }
+
+    /** The journal time of the oldest change that a backup which has just been saved lacks, or {@code Long.MAX_VALUE}. */
+    private long lackedSinceMillis(BackupName name, ManifestDraft draft, long ledAtMillis) {
+        long since = journal.replica().state().position() > name.position() ? name.steadyMillis() : Long.MAX_VALUE;
+        if (draft.lackedSinceMillis() < Long.MAX_VALUE) {
+            // Either may be far too early: the one after a restart, and the other among wrong clocks.
+            long byStatedTime = name.steadyMillis() - (ledAtMillis - previous.completeMillis());
+            since = Math.min(since, Math.max(draft.lackedSinceMillis(), byStatedTime));
+        }
+        return lateCopies.isEmpty() ? since : Math.min(since, rhythm.unsavedSinceMillis());
     }
 
     private ObjectName newName() {

@@ -43,6 +43,7 @@ final class ManifestDraft {
     private final int journal;
     private final long nowMillis;
     private final long knownFromMillis;
+    private final long lackedSinceMillis;
     private final BackupTimes times;
     private final List<SavedPiece> pieces = new ArrayList<>();
 
@@ -121,6 +122,7 @@ final class ManifestDraft {
         this.journal = snapshot.journal;
         this.nowMillis = snapshot.nowMillis;
         this.knownFromMillis = snapshot.removals.knownFromMillis();
+        this.lackedSinceMillis = snapshot.lackedSinceMillis();
         this.times = BackupTimes.of(settings);
         snapshot.removals.latest().forEach(removal -> removals.put(removal.topicNumber(), removal));
         listing.pieces().stream()
@@ -128,7 +130,7 @@ final class ManifestDraft {
                 .forEach(this::add);
         previous.copies().forEach(object -> keepIfWorthIt(object, settings.objectBytes()));
         this.manifest = new Manifest(
-                completeMillis.applyAsLong(snapshot.lackedSinceMillis()),
+                completeMillis.applyAsLong(lackedSinceMillis),
                 0,
                 snapshot.tiers,
                 snapshot.recent,
@@ -201,6 +203,11 @@ final class ManifestDraft {
             kept.add(object);
             tidyAtMillis = hasDead ? Math.min(tidyAtMillis, dueMillis) : tidyAtMillis;
         }
+    }
+
+    /** See {@link Snapshot#lackedSinceMillis}. */
+    long lackedSinceMillis() {
+        return lackedSinceMillis;
     }
 
     /** When another backup is due even if the journal stays as it is, to let go of what this one keeps for a while. */

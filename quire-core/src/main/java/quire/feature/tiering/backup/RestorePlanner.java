@@ -191,11 +191,22 @@ final class RestorePlanner {
     /** Lost metadata may have had a journal with a young one's id. Its backups stay, and are told by their epochs. */
     private CompletableFuture<List<BackupName>> backupsOf(int journal) {
         long leastEpoch = journal < olderJournals ? 0 : catalogs.getFirst().epoch();
+        // Those of a history that the cluster has left are told by their times.
+        long leastMillis = journal < catalog.journals().size() ? 0 : historySinceMillis();
         return folderOf(journal)
                 .list()
                 .thenApply(names -> names.stream()
-                        .filter(name -> name.epoch() >= leastEpoch)
+                        .filter(name -> name.epoch() >= leastEpoch && name.wallMillis() >= leastMillis)
                         .toList());
+    }
+
+    private long historySinceMillis() {
+        int history = catalogs.getFirst().history();
+        return catalogs.stream()
+                .filter(name -> history > 0 && name.history() == history)
+                .mapToLong(BackupName::wallMillis)
+                .min()
+                .orElse(0);
     }
 
     private int countOlderJournals() {

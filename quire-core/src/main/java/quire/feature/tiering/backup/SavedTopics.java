@@ -33,7 +33,7 @@ final class SavedTopics {
         earliestNextNumber = saved.nextTopicNumber();
         Tenants tenants = Tenants.of(saved.rows().tenants());
         for (Topic topic : saved.rows().topics()) {
-            long millis = topic.cleanup().deletes() ? tenants.retentionMillis(topic) : -1;
+            long millis = tenants.keptMillis(topic);
             long bytes = topic.cleanup().deletes() ? topic.retentionBytes() : -1;
             var kept = new Kept(topic, millis < 0 ? Long.MAX_VALUE : millis, bytes < 0 ? Long.MAX_VALUE : bytes);
             topic.numbers().forEach(number -> earliest.put(number, kept));

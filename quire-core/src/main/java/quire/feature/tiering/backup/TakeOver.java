@@ -94,6 +94,11 @@ record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand, b
         return errand.await(PrefixOwner.heirs(under(source))).contains(PrefixOwner.nameOf(self));
     }
 
+    /** The longest of any node that uses the prefix, which this cluster's own settings say nothing of. */
+    private OptionalLong periodMillisOf(Restoration.Source source) {
+        return errand.await(PeriodMarker.longestMillis(new NodeMarks(under(source), source.clusterId())));
+    }
+
     private void requireSilent(Restoration.Source source) {
         long silentMillis = bucket.earliestWallMillis()
                 - errand
@@ -103,7 +108,8 @@ record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand, b
                         .mapToLong(BackupName::wallMillis)
                         .max()
                         .orElse(0);
-        long neededMillis = MISSED_BACKUPS * bucket.settings().uploadMillis();
+        long neededMillis =
+                MISSED_BACKUPS * periodMillisOf(source).orElse(bucket.settings().uploadMillis());
         errand.require(
                 silentMillis >= neededMillis,
                 "the cluster of the prefix '%s' made a backup %d s ago, so it may still be running; stop it, and try again once it has made none for %d s"
@@ -114,7 +120,9 @@ record TakeOver(NodeContext node, BucketService bucket, OperatorErrand errand, b
     private long probe(Restoration.Source source) {
         var marks = new NodeMarks(under(source), source.clusterId());
         long self = node.cluster().clusterId();
-        long patienceMillis = Math.max(LEAST_PROBE_MILLIS, MISSED_CHECKS * NodeMarks.checkMillis(bucket.settings()));
+        long patienceMillis = Math.max(
+                LEAST_PROBE_MILLIS,
+                MISSED_CHECKS * NodeMarks.checkMillis(periodMillisOf(source).orElse(Long.MAX_VALUE)));
         long nowMillis = bucket.bucketWallMillis();
         NodeMarks.Listing listed = errand.await(marks.list());
         errand.require(

@@ -25,6 +25,7 @@ import quire.spi.BucketSettings;
  * nodes/CLUSTER/finalised             every node answers probes from now on
  * nodes/CLUSTER/probe-HEIR-MILLIS     a restored cluster asks whether any node still uses the prefix
  * nodes/CLUSTER/probe-HEIR-MILLIS-alive   one does
+ * nodes/CLUSTER/period-MILLIS   a node that uses the prefix has this bucket.upload.seconds
  * nodes/CLUSTER/trial-ID   this node is finding out whether its login can erase
  * </pre>
  */
@@ -73,7 +74,11 @@ public record NodeMarks(Bucket bucket, long clusterId) {
 
     /** How often each node looks: half a minute, by default. */
     public static long checkMillis(BucketSettings settings) {
-        return Math.clamp(settings.uploadMillis(), 1000, 30_000);
+        return checkMillis(settings.uploadMillis());
+    }
+
+    public static long checkMillis(long uploadMillis) {
+        return Math.clamp(uploadMillis, 1000, 30_000);
     }
 
     public String folder() {

@@ -60,8 +60,8 @@ final class Evictor {
         this.term = term;
         this.damage = damage;
         this.job = new Job(term, damage, term.service.checks);
-        this.lastRoundMillis = term.journal.nowMillis();
-        this.oldestLocalMillis = lastRoundMillis - term.times.localMillis();
+        this.lastRoundMillis = term.startOfPeriod(term.times.evictionMillis());
+        this.oldestLocalMillis = term.sinceMillis - term.times.localMillis();
     }
 
     boolean isRunning() {

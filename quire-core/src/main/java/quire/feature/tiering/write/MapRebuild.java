@@ -5,6 +5,7 @@ import static quire.model.WatchedFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -50,12 +51,14 @@ final class MapRebuild {
     private final Set<ObjectName> listed = new HashSet<>();
     private final BucketDamage damage;
     private final RivalExtents rivals;
+    private final LostStarts lostStarts;
     private long storedBytes;
     private long unfoundOffsets;
 
     MapRebuild(LeaderTerm term, BucketDamage damage) {
         this.term = term;
         this.damage = damage;
+        this.lostStarts = new LostStarts(term);
         this.rivals = new RivalExtents(term);
     }
 
@@ -69,10 +72,19 @@ final class MapRebuild {
             return completedFuture(UNUSABLE);
         }
         TierMap map = term.tiers().map();
+        boolean followsLoss = lostStarts.arePossible();
+        Set<ObjectName> needed = new LinkedHashSet<>();
         return WatchedFuture.supplyAsync(() -> new MapGaps(term), term.bucket.worker())
                 .thenCompose(gaps -> new MapScan(term, map.runs(), map.recent())
-                        .forEach(gaps::onListed)
-                        .thenApply(_ -> gaps.count()))
+                        .forEach(extent -> {
+                            gaps.onListed(extent);
+                            if (followsLoss && term.isEvicted(extent)) {
+                                needed.add(extent.place().object());
+                            }
+                        })
+                        .thenCompose(_ -> needed.isEmpty() ? completedFuture(false) : lostStarts.isAnyGone(needed))
+                        .thenApply(
+                                isAnyGone -> isAnyGone || (followsLoss && gaps.count() > 0) ? UNUSABLE : gaps.count()))
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof MapDamagedException
                         ? completedFuture(UNUSABLE)
                         : WatchedFuture.failedFuture(failure));
@@ -84,6 +96,9 @@ final class MapRebuild {
                 .thenComposeAsync(
                         gaps -> {
                             boolean isSure = gaps.count() == 0 || mayHaveGaps();
+                            if (isSure && gaps.count() > 0 && lostStarts.arePossible()) {
+                                return lostStarts.giveUpAllBefore(chains).thenComposeAsync(_ -> commit(), term.engine);
+                            }
                             CompletableFuture<Void> made =
                                     isSure && gaps.count() < oldGaps ? commit() : completedFuture(null);
                             return made.thenRun(gaps::requireNone);
@@ -92,7 +107,7 @@ final class MapRebuild {
     }
 
     private boolean mayHaveGaps() {
-        return damage.confirmsUnfound(unfoundOffsets, listed) && !chains.isEmpty();
+        return damage.confirmsUnfound(unfoundOffsets, listed) && (!chains.isEmpty() || lostStarts.arePossible());
     }
 
     private CompletableFuture<MapGaps> chainSoundExtents() {

@@ -44,8 +44,9 @@ final class MapUpkeep {
         this.deletions = new Job(term, damage, term.service.mapWrites);
         this.passes = new Job(term, damage, term.service.passes);
         this.marks = term.tiers().marks();
-        this.recentSinceMillis = term.journal.nowMillis();
-        this.lastPassMillis = recentSinceMillis;
+        this.recentSinceMillis = term.startOfPeriod(term.times.uploadMillis());
+        this.lastPassMillis = term.startOfPeriod(term.times.passPauseMillis());
+        this.isMapSuspect = new LostStarts(term).arePossible();
     }
 
     boolean isRebuilding() {
@@ -103,7 +104,7 @@ final class MapUpkeep {
         }
         Tiers tiers = term.tiers();
         long newlyDeadBytes = tiers.storedBytes() - tiers.liveBytes() - marks.deadBytes();
-        return now - lastPassMillis >= 2 * term.times.uploadMillis()
+        return now - lastPassMillis >= term.times.passPauseMillis()
                 && (isThoroughPassDue() || newlyDeadBytes > tiers.liveBytes() / 32);
     }
 

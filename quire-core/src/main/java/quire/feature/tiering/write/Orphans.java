@@ -20,7 +20,6 @@ import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.state.Proofs;
 import quire.spi.BucketException;
-import quire.spi.PieceView;
 
 /**
  * Retires the objects that a listing shows and the map doesn't, unless one may be the last sound copy of something. A {@link MapRebuild}
@@ -76,7 +75,7 @@ final class Orphans {
                                     .toList();
                             return findRivals(read.stream()
                                             .flatMap(name -> directories.getOrDefault(name, List.of()).stream())
-                                            .filter(this::isEvicted)
+                                            .filter(term::isEvicted)
                                             .collect(Collectors.groupingBy(Extent::piece)))
                                     .thenCompose(rivals -> unlessRefused(retireUnlessNeeded(read, rivals)));
                         },
@@ -91,12 +90,6 @@ final class Orphans {
                         : failedFuture(failure));
     }
 
-    private boolean isEvicted(Extent extent) {
-        return extent.piece().in(term.state) instanceof PieceView piece
-                && Math.max(extent.span().baseOffset(), piece.startOffset())
-                        < Math.min(extent.span().endOffset(), piece.localStart());
-    }
-
     /** The same kind of map as {@link #spares}, of the extents that may never have been read. */
     private CompletableFuture<Map<Extent, List<Extent>>> findRivals(Map<PieceKey, List<Extent>> offered) {
         Map<Extent, List<Extent>> rivals = new LinkedHashMap<>();
@@ -109,7 +102,7 @@ final class Orphans {
                                         && listed.span().baseOffset()
                                                 < other.span().endOffset()
                                         && mayBeUnread(listed.place().object())
-                                        && isEvicted(listed))
+                                        && term.isEvicted(listed))
                                 .forEach(other -> rivals.computeIfAbsent(listed, _ -> new ArrayList<>())
                                         .add(other)))
                         .thenApply(_ -> rivals);

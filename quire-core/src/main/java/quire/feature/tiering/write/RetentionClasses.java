@@ -50,7 +50,7 @@ record RetentionClasses(Catalog catalog, BucketSettings settings) {
 
     long keptMillis(long pieceId) {
         long millis = catalog.topicOfPartition(pieceId) instanceof Topic topic
-                ? catalog.tenants().retentionMillis(topic)
+                ? catalog.tenants().keptMillis(topic)
                 : 0;
         return millis < 0 ? Long.MAX_VALUE : millis;
     }

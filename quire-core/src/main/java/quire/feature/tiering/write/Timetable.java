@@ -29,6 +29,11 @@ public record Timetable(long localMillis, long uploadMillis) {
         return 2 * uploadMillis;
     }
 
+    /** Ten minutes at least between passes of any kind. */
+    long passPauseMillis() {
+        return 2 * uploadMillis;
+    }
+
     /** Six hours between the passes that merge, erase and sweep. */
     public long passMillis() {
         return 72 * uploadMillis;
