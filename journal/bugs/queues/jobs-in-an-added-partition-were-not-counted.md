@@ -8,6 +8,9 @@
 **Fix.** All messages of a partition that was added to one of the group's topics count as waiting until then. Kafka's own tools still see only the started partitions, as they do on Kafka.
 
 **Left.** Delayed messages there count as waiting too, though as unexamined since a second test. So do those of a partition that was added before the group began and that its first reset left out, though the group's setting may then skip them.
-Those that retention removes before the first worker comes aren't counted as expired.
+
+**Later,** a review of the known issues found that those which retention removed before the first worker came weren't counted as expired. The partition's start now counts as that, and `StartQueue` carries it into the row, from cluster version 4.
+Reserving a row before each trim, as compaction does, was rejected: retention in every grown topic would wait for another journal. After an accepted loss the offsets have jumped, so nothing is counted.
+`QueueFiguresTest.whatLeavesAnAddedPartition…` shows it.
 
 **Test.** `NewTenantTest.jobsInAnAddedPartition…`.

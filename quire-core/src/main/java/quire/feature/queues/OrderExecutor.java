@@ -101,7 +101,16 @@ record OrderExecutor(LedQueues led, String group, long ticket) {
     }
 
     private CompletableFuture<QueueStatus> start(Route route, long offset, boolean resets) {
-        return appendRow(route, new QueueEntry.StartQueue(route.pieceId(), group, ticket, offset, resets));
+        boolean isFromBeginning = offset == QueueOrder.BEGINNING && !resets;
+        long expired = isFromBeginning
+                        && led.node.context.cluster().versions().allows(4)
+                        && led.piece(route.pieceId()) instanceof PieceView piece
+                ? QueueStatus.expiredBefore(piece.firstRetainedOffset())
+                : 0;
+        return appendRow(
+                route,
+                new QueueEntry.StartQueue(
+                        route.pieceId(), group, ticket, isFromBeginning ? 0 : offset, resets, expired));
     }
 
     private CompletableFuture<QueueStatus> enrol(Route route, int partitions) {

@@ -61,7 +61,7 @@ public record QueueStarts(QueueDesk desk, Executor executor, String group, long 
                 if (enrolment != null && enrolment.result() != QueueResult.OK) {
                     statuses.put(id, QueueStatus.bare(id, enrolment.result()));
                 } else if (order.verb() != QueueOrder.Verb.RESET && isAddedSince(count, each.topic(), id)) {
-                    orders.add(new QueueOrder(id, QueueOrder.Verb.START, 0));
+                    orders.add(new QueueOrder(id, QueueOrder.Verb.START, count > 0 ? QueueOrder.BEGINNING : 0));
                 } else {
                     orders.add(order);
                 }

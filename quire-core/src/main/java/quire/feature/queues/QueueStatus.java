@@ -32,6 +32,8 @@ public record QueueStatus(
         @Since(2) int enrolledPartitions,
         @Since(3) long parked,
         @Since(3) long unexamined) {
+    private static final long LEAST_JUMP = 1L << 36;
+
     public static QueueStatus bare(long partitionId, QueueResult result) {
         return new QueueStatus(partitionId, result, 0, 0, 0, 0, 0, Totals.NONE, 0, "", 0, 0, 0);
     }
@@ -46,12 +48,17 @@ public record QueueStatus(
                 0,
                 0,
                 0,
-                Totals.NONE,
+                new Totals(0, 0, 0, expiredBefore(startOffset)),
                 0,
                 "",
                 0,
                 0,
                 mayBeDelayed ? messages : 0);
+    }
+
+    /** In a partition that has been the group's from its beginning. After an accepted loss its offsets have jumped, and count nothing. */
+    static long expiredBefore(long startOffset) {
+        return startOffset < LEAST_JUMP ? startOffset : 0;
     }
 
     public static QueueStatus enrolled(long partitionId, int partitions) {

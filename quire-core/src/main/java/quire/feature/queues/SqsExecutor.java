@@ -150,7 +150,8 @@ final class SqsExecutor {
             LedQueues led, Route route, String name, long ticket, long offset) {
         return new OrderExecutor(led, name, ticket)
                 .appendRow(
-                        route, new QueueEntry.StartQueue(route.pieceId(), name, ticket, offset, ticket > FIRST_TICKET))
+                        route,
+                        new QueueEntry.StartQueue(route.pieceId(), name, ticket, offset, ticket > FIRST_TICKET, 0))
                 .thenApply(status -> SqsResult.of(status.result()));
     }
 

@@ -294,7 +294,7 @@ public record ShareOffsetApis(Broker broker, Coordinator coordinator) {
             }
         } else if (status.result() != QueueResult.NO_QUEUE) {
             throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
-        } else if (wantsDetails && status.waiting() > 0) {
+        } else if (wantsDetails && (status.waiting() > 0 || status.totals().expired() > 0)) {
             QueueDetails.addTo(entry, status);
         }
     }

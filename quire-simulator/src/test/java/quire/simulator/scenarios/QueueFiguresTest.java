@@ -12,9 +12,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.feature.queues.QueueOrder;
+import quire.feature.queues.QueueResult;
 import quire.feature.queues.QueueService;
+import quire.feature.queues.QueueStarts;
 import quire.feature.queues.QueueStatus;
 import quire.feature.queues.delivery.QueueSettings;
+import quire.model.metadata.AdminCommand;
 
 /** What a leader says of queues that have no worker. */
 class QueueFiguresTest extends QueueStory {
@@ -114,6 +117,33 @@ class QueueFiguresTest extends QueueStory {
         cluster.runFor(ofSeconds(1));
 
         assertThat(describe().problem()).isEqualTo("new messages wait until some of its 4096 unfinished ones are done");
+    }
+
+    @Test
+    void whatLeavesAnAddedPartitionBeforeItsFirstWorkerCountsAsExpired() {
+        startAsForAWorker();
+        cluster.administer(new AdminCommand.GrowTopic(jobs.topic().number(), 2));
+        cluster.runFor(ofSeconds(1));
+        long addedId = jobs.topic().partitionId(1);
+        jobs = cluster.partitions().stream()
+                .filter(each -> each.id() == addedId)
+                .findAny()
+                .orElseThrow();
+        jobs.fill(3);
+        cluster.await(jobs.trimVia(jobs.leader(), 2));
+
+        assertThat(describe().totals().expired()).isEqualTo(2);
+        startAsForAWorker();
+
+        assertThat(describe().result()).isEqualTo(QueueResult.OK);
+        assertThat(describe().totals().expired()).isEqualTo(2);
+        assertThat(describe().waiting()).isOne();
+    }
+
+    private void startAsForAWorker() {
+        var latest = new QueueOrder(jobs.id(), QueueOrder.Verb.START, QueueOrder.LATEST);
+        cluster.await(new QueueStarts(desk(), Runnable::run, "g", 2)
+                .carryOut(List.of(new QueueStarts.InTopic(jobs.topic(), false, List.of(latest)))));
     }
 
     private QueueService service() {

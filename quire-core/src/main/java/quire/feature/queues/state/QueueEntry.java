@@ -24,9 +24,17 @@ public sealed interface QueueEntry extends FeaturePayload {
         return 32 + group().length();
     }
 
-    /** @param resets whether a queue that is there starts again */
-    record StartQueue(long pieceId, String group, long ticket, long startOffset, boolean resets)
-            implements QueueEntry {}
+    /**
+     * @param resets whether a queue that is there starts again
+     * @param expired how many of the group's messages went before it had a queue here
+     */
+    record StartQueue(
+            long pieceId,
+            String group,
+            long ticket,
+            long startOffset,
+            boolean resets,
+            @Since(4) long expired) implements QueueEntry {}
 
     record DropQueue(long pieceId, String group, long ticket) implements QueueEntry {}
 
@@ -93,8 +101,9 @@ public sealed interface QueueEntry extends FeaturePayload {
                             .string(m.group())
                             .int64(m.ticket())
                             .int64(m.startOffset())
-                            .bool(m.resets()),
-                    in -> new StartQueue(in.int64(), in.string(), in.int64(), in.int64(), in.bool()))
+                            .bool(m.resets())
+                            .int64(m.expired()),
+                    in -> new StartQueue(in.int64(), in.string(), in.int64(), in.int64(), in.bool(), in.int64()))
             .add(
                     129,
                     DropQueue.class,

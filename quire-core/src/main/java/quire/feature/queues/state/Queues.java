@@ -245,12 +245,15 @@ public final class Queues implements JournalStateMachine {
     private static QueueState started(QueueEntry.StartQueue start, PieceView piece, @Nullable QueueState before) {
         long offset = Math.max(piece.firstRetainedOffset(), Math.min(start.startOffset(), piece.nextOffset()));
         var queue = new QueueState(QueueRow.started(start.group(), start.ticket(), offset, List.of()));
+        long expired = start.expired();
         if (before != null) {
             queue.enrol(before.enrolledPartitions());
             if (before.stage() == QueueStage.RESERVED && !start.resets() && start.startOffset() == 0) {
-                queue.countExpired(before.totals().expired());
+                // The two counts may overlap.
+                expired = Math.max(expired, before.totals().expired());
             }
         }
+        queue.countExpired(expired);
         return queue;
     }
 
