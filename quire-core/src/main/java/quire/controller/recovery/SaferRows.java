@@ -165,10 +165,11 @@ final class SaferRows {
         if (keepsMore(theirs.retentionBytes(), ours.retentionBytes())) {
             settings.put(Topic.RETENTION_BYTES, Long.toString(theirs.retentionBytes()));
         }
-        settings.putAll(ours.cleanup().changesToKeepAllOf(theirs.cleanup()));
+        long retentionMillis = ours.withSettings(settings).retentionMillis();
+        settings.putAll(ours.cleanup().changesToKeepAllOf(theirs.cleanup(), retentionMillis));
         Topic safer = ours.withSettings(settings);
         if (!settings.equals(ours.settings())) {
-            LOG.info("Topic {} keeps the longer retention that it had in the lost metadata", ours);
+            LOG.warn("Topic {} also keeps what it kept in the lost metadata, so its settings are {}", ours, settings);
             topics.put(ours.number(), safer);
         }
         if (theirs.writers().outranks(ours.writers())) {

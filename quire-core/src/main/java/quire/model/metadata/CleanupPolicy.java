@@ -71,18 +71,46 @@ public record CleanupPolicy(
         return compacts && tombstoneMillis <= used.tombstoneMillis && minLagMillis <= used.minLagMillis;
     }
 
-    /** The settings to change, so that it also keeps whatever another policy does. */
-    public Map<String, String> changesToKeepAllOf(CleanupPolicy other) {
+    /**
+     * The settings to change, so that it also keeps whatever another policy does.
+     *
+     * <p>If either only compacts, so does the result, since a tenant's cap on retention applies to every other policy. What the other
+     * one keeps is then spared by the lag.
+     *
+     * @param retentionMillis the longer of the two topics'; negative for ever
+     */
+    public Map<String, String> changesToKeepAllOf(CleanupPolicy other, long retentionMillis) {
         Map<String, String> changes = new HashMap<>();
-        if ((deletes && !other.deletes) || (compacts && !other.compacts)) {
-            changes.put(POLICY, deletes && other.deletes ? DELETE : compacts && other.compacts ? COMPACT : "");
+        long lag = Math.max(minLagMillis, other.minLagMillis);
+        if (onlyCompacts() || other.onlyCompacts()) {
+            if (!onlyCompacts()) {
+                changes.put(POLICY, COMPACT);
+            }
+            lag = Math.max(lag, Math.max(uncleanedMillis(retentionMillis), other.uncleanedMillis(retentionMillis)));
+        } else if ((deletes && !other.deletes) || (compacts && !other.compacts)) {
+            changes.put(POLICY, deletes && other.deletes ? DELETE : "");
         }
         if (other.tombstoneMillis > tombstoneMillis) {
             changes.put(DELETE_RETENTION_MS, Long.toString(other.tombstoneMillis));
         }
-        if (other.minLagMillis > minLagMillis) {
-            changes.put(MIN_LAG_MS, Long.toString(other.minLagMillis));
+        if (lag > minLagMillis) {
+            changes.put(MIN_LAG_MS, Long.toString(lag));
+            if (lag > maxLagMillis) {
+                changes.put(MAX_LAG_MS, Long.toString(lag));
+            }
         }
         return changes;
+    }
+
+    private boolean onlyCompacts() {
+        return compacts && !deletes;
+    }
+
+    /** For how long it keeps a message whose key has come again. */
+    private long uncleanedMillis(long retentionMillis) {
+        if (compacts) {
+            return minLagMillis;
+        }
+        return deletes && retentionMillis >= 0 ? retentionMillis : Long.MAX_VALUE;
     }
 }

@@ -13,8 +13,8 @@ class CleanupPolicyTest {
     @CsvSource(
             delimiter = ';',
             value = {
-                "delete;compact;false;false",
-                "compact;delete;false;false",
+                "delete;'';false;false",
+                "compact,delete;'';false;false",
                 "compact,delete;compact;false;true",
                 "compact,delete;delete;true;false",
                 "compact;compact,delete;false;true"
@@ -26,11 +26,32 @@ class CleanupPolicyTest {
         CleanupPolicy theirs = CleanupPolicy.of(Map.of(
                 CleanupPolicy.POLICY, lost, CleanupPolicy.MIN_LAG_MS, "9", CleanupPolicy.DELETE_RETENTION_MS, "1"));
 
-        settings.putAll(CleanupPolicy.of(settings).changesToKeepAllOf(theirs));
+        settings.putAll(CleanupPolicy.of(settings).changesToKeepAllOf(theirs, 1000));
 
         CleanupPolicy safer = CleanupPolicy.of(settings);
         assertThat(List.of(safer.deletes(), safer.compacts())).containsExactly(deletes, compacts);
         assertThat(safer.minLagMillis()).isEqualTo(9);
         assertThat(safer.tombstoneMillis()).isEqualTo(CleanupPolicy.DEFAULT.tombstoneMillis());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "delete, compact, 1000, 1000",
+        "compact, delete, 1000, 1000",
+        "delete, compact, -1, 9223372036854775807",
+        "'', compact, 1000, 9223372036854775807",
+        "compact, '', 1000, 9223372036854775807"
+    })
+    void aTopicThatEitherPolicyOnlyCompactsStaysSoAndSparesWhatTheOtherKeeps(
+            String restored, String lost, long retentionMillis, long lagMillis) {
+        Map<String, String> settings =
+                new HashMap<>(Map.of(CleanupPolicy.POLICY, restored, CleanupPolicy.MAX_LAG_MS, "100"));
+        CleanupPolicy theirs = CleanupPolicy.of(Map.of(CleanupPolicy.POLICY, lost));
+
+        settings.putAll(CleanupPolicy.of(settings).changesToKeepAllOf(theirs, retentionMillis));
+
+        CleanupPolicy safer = CleanupPolicy.of(settings);
+        assertThat(List.of(safer.deletes(), safer.compacts())).containsExactly(false, true);
+        assertThat(List.of(safer.minLagMillis(), safer.maxLagMillis())).containsOnly(lagMillis);
     }
 }

@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.feature.usage.Charge;
@@ -18,6 +20,7 @@ import quire.feature.usage.Traffic;
 import quire.model.metadata.Acl;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
+import quire.model.metadata.CleanupPolicy;
 import quire.model.metadata.GroupSettings;
 import quire.model.metadata.Login;
 import quire.model.metadata.Quota;
@@ -28,6 +31,7 @@ import quire.model.metadata.Tenants;
 import quire.model.metadata.Topic;
 import quire.protocol.ControlMessage;
 import quire.simulator.Bills;
+import quire.simulator.KeyedRecord;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNetwork;
 import quire.simulator.SimulatedNode;
@@ -65,6 +69,49 @@ class OldCatalogTest {
 
         assertThat(byTopic.consumeAll()).containsExactly("paid");
         assertThat(byCap.consumeAll()).containsExactly("paid");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "WHILE_NODES_RUN, delete",
+        "WITH_ALL_NODES_RESTARTED, delete",
+        "KNOWN_TO_THE_QUORUM, delete",
+        "WHILE_NODES_RUN, ''"
+    })
+    void aCapTakesNoKeysOfATopicThatHadBecomeCompacted(Loss loss, String oldPolicy) {
+        SimulatedPartition table = cluster.createTopic("acme.accounts", 1, Map.of(CleanupPolicy.POLICY, oldPolicy))
+                .getFirst();
+        order(new TenantCommand.SetQuotas("acme", Map.of(Quota.RETENTION_MS, 20_000L)));
+        Runnable rollBack = cluster.backUpControllers();
+        setPolicy(table, CleanupPolicy.COMPACT);
+        table.produce("a=1").awaitAcknowledged();
+        cluster.runFor(ofSeconds(30));
+
+        suffer(loss, rollBack);
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(table.readRecords()).extracting(KeyedRecord::text).containsExactly("a=1");
+    }
+
+    @Test
+    void aTopicThatHadStoppedBeingCompactedKeepsItsKeysEarlierValues() {
+        var settings = Map.of(CleanupPolicy.POLICY, CleanupPolicy.COMPACT, CleanupPolicy.MAX_LAG_MS, "100");
+        SimulatedPartition events =
+                cluster.createTopic("acme.events", 1, settings).getFirst();
+        Runnable rollBack = cluster.backUpControllers();
+        setPolicy(events, CleanupPolicy.DELETE);
+        Stream.of("a=1", "a=2").forEach(text -> events.produce(text).awaitAcknowledged());
+        cluster.runFor(ofSeconds(1));
+
+        suffer(Loss.WHILE_NODES_RUN, rollBack);
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(events.readRecords()).extracting(KeyedRecord::text).containsExactly("a=1", "a=2");
+    }
+
+    private void setPolicy(SimulatedPartition partition, String policy) {
+        order(new AdminCommand.ConfigureTopic(
+                partition.topic().number(), Map.of(CleanupPolicy.POLICY, policy), List.of()));
     }
 
     @ParameterizedTest
