@@ -11,6 +11,6 @@ Nothing is lost, and the wait ends when the row counts as abandoned.
 
 **Not chosen.** Dropping any reserved row whose group isn't listed needs no second question. But a list can also lack a group after an accepted loss, or while a node of 0.3.0 leads, and its jobs would then be compacted away.
 
-**Left.** If the second question isn't answered, the row stays until it is abandoned. By an independent reading, a loss of the first partition that is accepted just between the two questions would pass for a deletion.
+**Left.** If the second question isn't answered, the row stays until it is abandoned. A loss that is accepted between the two questions [no longer passes for a deletion](../recovery/what-a-preview-cannot-see.md).
 
 `CompactedQueueTest.addedPartitionAsksNoMore…` now expects exactly two questions in nine minutes, where it expected one.

@@ -10,6 +10,7 @@ import quire.feature.queues.state.QueueEntry;
 import quire.feature.queues.state.QueueStage;
 import quire.feature.queues.state.QueueState;
 import quire.model.WatchedFuture;
+import quire.model.metadata.AcceptedLosses;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.Route;
@@ -57,12 +58,14 @@ public final class QueueAttendance {
 
     private static CompletableFuture<Roster> askFirstPartition(
             NodeContext node, Topic topic, Route route, Set<String> known, Set<String> unenrolled) {
+        AcceptedLosses losses = node.cluster().acceptedLosses();
         return listGroups(node, topic, route)
                 .thenCompose(reply ->
                         reply.isPresent() && ledOf(node, route.journal()) instanceof LedQueues led && led.serves(route)
                                 ? adopt(led, route, reply.get(), known, unenrolled)
-                                        .thenCompose(roster -> dropOvertaken(node, topic, route, reply.get(), known)
-                                                .thenApply(_ -> roster))
+                                        .thenCompose(
+                                                roster -> dropOvertaken(node, topic, route, reply.get(), known, losses)
+                                                        .thenApply(_ -> roster))
                                 : WatchedFuture.completedFuture(Roster.UNSETTLED));
     }
 
@@ -83,23 +86,46 @@ public final class QueueAttendance {
 
     /**
      * Asks again once rows have been reserved. A group that was listed and no longer is has been deleted meanwhile, and its deletion
-     * may have passed here before its row.
+     * may have passed here before its row. But a loss that was accepted meanwhile may have taken it off the list too.
+     *
+     * @param losses as they were before the first question
      */
     private static CompletableFuture<Void> dropOvertaken(
-            NodeContext node, Topic topic, Route route, QueueMessage.GroupsListed before, Set<String> known) {
+            NodeContext node,
+            Topic topic,
+            Route route,
+            QueueMessage.GroupsListed before,
+            Set<String> known,
+            AcceptedLosses losses) {
         if (known.containsAll(before.groups())) {
             return WatchedFuture.completedFuture(null);
         }
-        return listGroups(node, topic, route).thenAccept(after -> {
-            if (after.isPresent() && ledOf(node, route.journal()) instanceof LedQueues led && led.serves(route)) {
-                before.groups().stream()
-                        .filter(group ->
-                                !known.contains(group) && !after.get().groups().contains(group))
-                        .forEach(group -> led.log()
-                                .appendControl(new QueueEntry.DropQueue(
-                                        route.pieceId(), group, QueueEntry.TICKET_FOR_RESERVED)));
-            }
+        return listGroups(node, topic, route).thenCompose(after -> {
+            List<String> gone = before.groups().stream()
+                    .filter(group -> !known.contains(group)
+                            && after.isPresent()
+                            && !after.get().groups().contains(group))
+                    .toList();
+            return gone.isEmpty() ? WatchedFuture.completedFuture(null) : dropUnlessLost(node, route, gone, losses);
         });
+    }
+
+    private static CompletableFuture<Void> dropUnlessLost(
+            NodeContext node, Route route, List<String> groups, AcceptedLosses losses) {
+        return node.barrier()
+                .sync()
+                .thenAcceptAsync(
+                        isCurrent -> {
+                            if (isCurrent
+                                    && node.cluster().acceptedLosses().equals(losses)
+                                    && ledOf(node, route.journal()) instanceof LedQueues led
+                                    && led.serves(route)) {
+                                groups.forEach(group -> led.log()
+                                        .appendControl(new QueueEntry.DropQueue(
+                                                route.pieceId(), group, QueueEntry.TICKET_FOR_RESERVED)));
+                            }
+                        },
+                        node.engine());
     }
 
     private static CompletableFuture<Roster> adopt(

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -215,6 +216,33 @@ class CompactedQueueTest {
             order(added, QueueOrder.Verb.START);
             assertThat(order(added, QueueOrder.Verb.DESCRIBE).totals().expired())
                     .isOne();
+        }
+
+        /** Dropping the first partition's row stands for what the loss took. */
+        @ParameterizedTest
+        @CsvSource({"true, 2", "false, 1"})
+        void groupThatLeavesTheListBetweenTwoQuestionsKeepsItsJobsOnlyIfALossWasAccepted(boolean isLost, int left) {
+            order(QueueOrder.Verb.START);
+            SimulatedPartition added = addPartition();
+            Stream.of("a=1", "a=2").forEach(text -> added.produce(text).awaitAcknowledged());
+            var hasAsked = new AtomicBoolean();
+            var answers = cluster.network().hold(sent -> {
+                hasAsked.compareAndSet(false, sent.message() instanceof QueueMessage.ListGroups);
+                return hasAsked.get() && sent.message() instanceof QueueMessage.GroupsListed;
+            });
+            compactPromptly();
+            cluster.runUntil(() -> answers.size() > 0, ofSeconds(30));
+
+            order(QueueOrder.Verb.DROP);
+            if (isLost) {
+                assertThat(cluster.administer(new AdminCommand.AcceptLoss(AdminCommand.AcceptLoss.OF_PIECES))
+                                .isOk())
+                        .isTrue();
+            }
+            answers.deliver();
+            cluster.runFor(ofSeconds(30));
+
+            assertThat(added.readRecords()).hasSize(left);
         }
 
         @Test
