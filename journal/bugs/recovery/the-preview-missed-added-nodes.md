@@ -9,6 +9,6 @@ Found by an independent test of the fixes to forgotten journals.
 
 **Fix.** A halted controller's catalog also lists the nodes that have called it.
 
-**Left.** Where the voters themselves wait, no controller hears calls, and such a node is still missed. The preview's last line says whom it has asked.
+Where the voters themselves wait, no controller hears calls. That was [mended later](what-a-preview-cannot-see.md).
 
 **Test.** `ControllerDiskLossTest.thePreviewAsksANodeThatWasAdded…`.

@@ -2,6 +2,7 @@ package quire.broker;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import quire.model.OffsetGaps;
 import quire.model.OffsetRange;
 
@@ -26,6 +27,7 @@ public record Holdings(List<Holding> pieces, List<Integer> logs, int journalCoun
      * @param partitionStart where the partition's messages begin, if this piece is open and so knows; otherwise -1
      * @param gaps those that earlier losses have left in the partition, as far as this piece knows
      * @param endOffset the first after it
+     * @param localStart the offsets before it are only in the bucket. An older node leaves it out.
      * @param damaged what the node has failed to read or mend so far
      * @param mayHideCommits those of the damaged ranges at which a committed transaction can come to pass for an abort. An older node leaves it out.
      */
@@ -38,7 +40,8 @@ public record Holdings(List<Holding> pieces, List<Integer> logs, int journalCoun
             int lastEpoch,
             List<OffsetRange> damaged,
             List<OffsetGaps.Gap> gaps,
-            List<OffsetRange> mayHideCommits) {
+            List<OffsetRange> mayHideCommits,
+            @Nullable Long localStart) {
         public Holding {
             mayHideCommits = Objects.requireNonNullElse(mayHideCommits, List.of());
         }
@@ -60,7 +63,29 @@ public record Holdings(List<Holding> pieces, List<Integer> logs, int journalCoun
                     lastEpoch,
                     damaged,
                     List.of(),
-                    List.of());
+                    List.of(),
+                    startOffset);
+        }
+
+        public Holding mended() {
+            return new Holding(
+                    journal,
+                    partitionId,
+                    partitionStart,
+                    startOffset,
+                    endOffset,
+                    lastEpoch,
+                    List.of(),
+                    gaps,
+                    List.of(),
+                    localStart);
+        }
+
+        /** A node sets aside nothing before it. */
+        public long firstOnDisk() {
+            return localStart == null
+                    ? startOffset
+                    : Math.clamp(localStart, startOffset, Math.max(startOffset, endOffset));
         }
     }
 }

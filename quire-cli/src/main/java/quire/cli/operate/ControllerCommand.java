@@ -131,7 +131,8 @@ public final class ControllerCommand {
             System.err.println("""
                     WARNING: the cluster goes back to the latest metadata among the running controllers. Of all that was done since:
                       - Topics and partitions that were added are forgotten, and THEIR MESSAGES ARE DELETED from the journals,
-                        once a node has set them aside in given-up files. If no controller has any metadata, that is every message.
+                        once a node has set aside in given-up files those on its disk. The others stay in the bucket until
+                        `quire tier resume-deletion`. If no controller has any metadata, that is every message.
                       - Topics that were deleted come back, empty or with part of their messages, as do deleted tenants.
                       - Quotas and settings go back, and new passwords are forgotten. Revoked passwords work again, and a shorter
                         retention deletes messages, unless a node that is running now knows of the change.

@@ -154,6 +154,8 @@ public final class JournalCommand {
 
                     Transactions can be torn: one that had committed may lose some of its messages or offsets. Producers whose
                     transactional ids these journals coordinate must be started again.
+
+                    Queues can deliver finished messages again, and hidden ones early, even from before their partition moved here.
                     """, journals.stream().mapToInt(Journal::partitions).sum());
             warnOfPiecesAndConfirm();
             List<Integer> ids = journals.stream().map(Journal::id).toList();

@@ -28,6 +28,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quire.cli.support.CommandFailure;
 import quire.cli.support.Output;
@@ -36,8 +37,10 @@ import quire.model.entry.LetterRoom;
 
 @Command(
         name = "given-up",
-        description = "Print the messages that an accepted loss has set aside in a file. The node may be running.",
-        footer = "%nExample:%n  quire journal given-up /var/lib/quire/store/given-up-1048576-0-99-e3 --json")
+        description =
+                "Print the messages that an accepted loss has set aside in a file, or left in the bucket. The node may be running.",
+        footer =
+                "%nExamples:%n  quire journal given-up /var/lib/quire/store/given-up-1048576-0-99-e3 --json%n  quire journal given-up copy-of-bucket --partition-id 1048576 --json")
 public final class GivenUpCommand implements Callable<Integer> {
     /** @param transaction how the file says that it ended, if the message was written in one */
     record Message(
@@ -54,8 +57,22 @@ public final class GivenUpCommand implements Callable<Integer> {
     /** A key may come more than once. */
     record Header(String key, @Nullable String valueBase64) {}
 
-    @Parameters(paramLabel = "FILE", description = "A given-up-... file in a node's store.")
+    private interface Source {
+        /** The action also gets the partition's name. Damage is a {@link CommandFailure}, after what can be read. */
+        void forEachBatch(BiConsumer<String, RecordBatch> action) throws IOException;
+    }
+
+    @Parameters(
+            paramLabel = "FILE",
+            description = "A given-up-... file in a node's store, or a folder with a copy of the bucket's objects.")
     Path file;
+
+    @Option(
+            names = "--partition-id",
+            paramLabel = "ID",
+            description = "With a folder, the partition as the preview of the loss named it.")
+    @Nullable
+    Long partitionId;
 
     @Mixin
     Output output;
@@ -65,15 +82,13 @@ public final class GivenUpCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (!Files.isRegularFile(file) || !String.valueOf(file.getFileName()).startsWith("given-up-")) {
-            throw new CommandFailure(file + " is not one of the given-up-... files in a node's store");
-        }
+        Source source = source();
         try {
-            forEachBatch((_, batch) -> noteIfMarker(batch));
+            source.forEachBatch((_, batch) -> noteIfMarker(batch));
         } catch (CommandFailure _) {
             // The damage is reported after the messages before it.
         }
-        forEachBatch((partition, batch) -> {
+        source.forEachBatch((partition, batch) -> {
             if (!batch.isControlBatch()) {
                 batch.forEach(message -> print(partition, message, outcomeOf(batch)));
             }
@@ -84,7 +99,18 @@ public final class GivenUpCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void forEachBatch(BiConsumer<String, RecordBatch> action) throws IOException {
+    private Source source() throws IOException {
+        if (partitionId != null) {
+            return BucketCopy.of(file, partitionId)::forEachBatch;
+        }
+        if (!Files.isRegularFile(file) || !String.valueOf(file.getFileName()).startsWith("given-up-")) {
+            throw new CommandFailure(file + " is not one of the given-up-... files in a node's store"
+                    + (Files.isDirectory(file) ? "; a copy of the bucket needs --partition-id" : ""));
+        }
+        return this::forEachBatchInFile;
+    }
+
+    private void forEachBatchInFile(BiConsumer<String, RecordBatch> action) throws IOException {
         try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
             String partition = readLine(in);
             while (readBatch(in) instanceof RecordBatch batch) {

@@ -55,46 +55,65 @@ public final class KeepSideCommand implements Callable<Integer> {
         if (side == null ? confirmed : all == (partition != null)) {
             throw new CommandFailure(CommandFailure.MISUSED, "give a side, and either --partition or --all");
         }
-        ApiClient controller = activeController();
+        ClusterReport cluster = api.currentCluster();
+        ApiClient controller = activeController(cluster);
         ForkReport report = controller.forks();
+        LossSurvey survey = LossSurvey.take(api, report.forks().isEmpty() ? Map.of() : LossSurvey.answering(cluster));
         if (side == null) {
-            list(partition == null ? report.forks() : report.named(partition));
+            list(partition == null ? report.forks() : report.named(partition), survey);
         } else {
-            keep(side, report, controller);
+            keep(side, report, controller, survey);
         }
         return 0;
     }
 
-    private ApiClient activeController() {
-        ClusterReport cluster = api.currentCluster();
+    private ApiClient activeController(ClusterReport cluster) {
         if (!(cluster.controller() instanceof Integer id)) {
             throw new CommandFailure(CommandFailure.UNREACHABLE, "there is no active controller; see `quire status`");
         }
         return api.of(id, ClusterApi.node(id, cluster).address());
     }
 
-    private void list(List<Fork> forks) {
+    private void list(List<Fork> forks, LossSurvey survey) {
         output.print(
                 forks,
                 () -> forks.isEmpty()
                         ? "No partition waits for a side to be kept."
                         : forks.stream()
-                                .map(fork -> fork.partition() + ":\n  " + fork.describeSides("\n  "))
+                                .map(fork -> fork.partition() + ":\n  " + fork.describeSides("\n  ")
+                                        + leftInTheBucket(fork, fork.sides(), survey))
                                 .collect(Collectors.joining("\n")));
     }
 
-    private void keep(int number, ForkReport report, ApiClient controller) throws IOException {
+    /** A line for each stretch that these sides would give up, and that no node can set aside. */
+    static String leftInTheBucket(Fork fork, List<Fork.Side> sides, LossSurvey survey) {
+        List<LossSurvey.Copy> givenUp = survey.copiesOf(fork.partitionId()).stream()
+                .filter(copy -> sides.stream()
+                        .flatMap(side -> side.givesUp().stream())
+                        .anyMatch(piece -> piece.journal() == copy.piece().journal()
+                                && piece.startOffset() < copy.piece().endOffset()
+                                && copy.piece().startOffset() < piece.endOffset()))
+                .toList();
+        return LossSurvey.leftInTheBucketBy(givenUp).stream()
+                .map(clause -> "\n  But " + clause + ".")
+                .collect(Collectors.joining());
+    }
+
+    private void keep(int number, ForkReport report, ApiClient controller, LossSurvey survey) throws IOException {
         List<Fork> forks = report.named(partition);
         Map<Long, Fork.Side> sides = report.sides(number, partition);
-        forks.forEach(fork -> System.err.printf(
-                "%s: side %d %s.%n",
-                fork.partition(),
-                number,
-                requireNonNull(sides.get(fork.partitionId())).describe()));
+        for (Fork fork : forks) {
+            Fork.Side kept = requireNonNull(sides.get(fork.partitionId()));
+            System.err.printf(
+                    "%s: side %d %s.%s%n",
+                    fork.partition(), number, kept.describe(), leftInTheBucket(fork, List.of(kept), survey));
+        }
         System.err.println("""
 
                 WARNING: consumers never get the messages that are set aside, though they were acknowledged. Those stay only in given-up
-                files. In a compacted topic they may be the last values of keys that are much older than the fork.""");
+                files, or in the bucket if they have left the disks. In a compacted topic they may be the last values of keys that are
+                much older than the fork.
+                """ + LossSurvey.READ_THE_BUCKET_FIRST);
         if (!confirmed) {
             throw new CommandFailure("nothing was done; add --yes to keep that side");
         }

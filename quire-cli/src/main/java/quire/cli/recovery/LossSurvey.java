@@ -14,6 +14,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import quire.broker.Holdings;
 import quire.broker.Holdings.Holding;
 import quire.cli.support.ClusterApi;
@@ -26,6 +27,9 @@ import quire.model.metadata.JournalRow;
 /** What the nodes that answer hold of each partition. */
 public final class LossSurvey {
     record Copy(int node, Holding piece) {}
+
+    static final String READ_THE_BUCKET_FIRST =
+            "What is given up stays in the bucket only until `quire tier resume-deletion`; to read it, see \"Messages that were set aside\" in the runbook.";
 
     private final Map<Long, List<Copy>> copies = new HashMap<>();
     private final List<Integer> heard;
@@ -93,7 +97,13 @@ public final class LossSurvey {
     }
 
     String caveat() {
-        return "That is what nodes " + heard + " hold. Nobody can say what only other nodes or lost disks have held.";
+        String caveat =
+                "That is what nodes " + heard + " hold. Nobody can say what only other nodes or lost disks have held.";
+        return copies.values().stream().flatMap(List::stream).noneMatch(copy -> hasEvicted(copy.piece()))
+                ? caveat
+                : caveat
+                        + " Some messages are only in the bucket. Those that it has deleted since these disks' time, because"
+                        + " they expired or were deleted, don't come back. " + READ_THE_BUCKET_FIRST;
     }
 
     Set<Long> partitions() {
@@ -113,28 +123,43 @@ public final class LossSurvey {
         return copiesOf(partitionId).stream()
                 .filter(wanted)
                 .map(Copy::piece)
-                .map(piece -> new Holding(
-                        piece.journal(),
-                        partitionId,
-                        piece.partitionStart(),
-                        piece.startOffset(),
-                        piece.endOffset(),
-                        piece.lastEpoch(),
-                        List.of()))
+                .map(Holding::mended)
                 .toList();
     }
 
+    /** A node sets aside only what is on its disk. */
     static List<String> setAsideBy(Collection<Copy> given) {
         Map<String, List<Integer>> nodes = new TreeMap<>();
-        given.stream()
-                .filter(copy -> copy.piece().startOffset() < copy.piece().endOffset())
-                .forEach(copy -> nodes.computeIfAbsent(
-                                PartitionFate.offsets(
-                                        copy.piece().startOffset(), copy.piece().endOffset()),
-                                _ -> new ArrayList<>())
-                        .add(copy.node()));
-        return nodes.entrySet().stream()
-                .map(each -> "nodes " + each.getValue() + " set aside their " + each.getKey())
+        for (Copy copy : given) {
+            Holding piece = copy.piece();
+            if (piece.firstOnDisk() < piece.endOffset()) {
+                String offsets = PartitionFate.offsets(piece.firstOnDisk(), piece.endOffset())
+                        + (piece.localStart() == null ? ", except any that have left the disk for the bucket" : "");
+                nodes.computeIfAbsent(offsets, _ -> new ArrayList<>()).add(copy.node());
+            }
+        }
+        return Stream.concat(
+                        leftInTheBucketBy(given).stream(),
+                        nodes.entrySet().stream()
+                                .map(each -> "nodes " + each.getValue() + " set aside their " + each.getKey()))
                 .toList();
+    }
+
+    static List<String> leftInTheBucketBy(Collection<Copy> given) {
+        return given.stream()
+                .map(Copy::piece)
+                .filter(LossSurvey::hasEvicted)
+                .map(piece -> "the bucket, and no given-up file, has %s (journal %d, --partition-id %d)"
+                        .formatted(
+                                PartitionFate.offsets(piece.startOffset(), piece.firstOnDisk()),
+                                piece.journal(),
+                                piece.partitionId()))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private static boolean hasEvicted(Holding piece) {
+        return piece.firstOnDisk() > piece.startOffset();
     }
 }

@@ -159,6 +159,11 @@ public final class MetadataLossPreview {
             lines.add("No node knows of a partition or tenant that this lacks.");
         }
         lines.add(survey.caveat());
+        lines.add(
+                "If the cluster has had any other node, start it first. A journal that was made on such nodes, or had"
+                        + " moved to them, may otherwise be given up or go on from older logs, and nothing here can show that.");
+        lines.add(
+                "A journal with two histories that isn't named here stops with both intact, and you are asked again.");
         return String.join("\n  ", lines);
     }
 

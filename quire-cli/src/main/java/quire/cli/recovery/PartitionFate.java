@@ -37,9 +37,7 @@ record PartitionFate(List<OffsetRange> kept, long end, List<String> givenUp) {
                     keep(piece, start, hole.from(), kept);
                     givenUp.add("LOSES " + offsets(Math.max(start, hole.from()), hole.to()) + ", which can't be read");
                     if (piece.mayHideCommits().contains(hole) && piece.startOffset() < hole.from()) {
-                        givenUp.add(
-                                "MAY HIDE from read_committed consumers those of %s whose transactions were under way at offset %d, and sets them aside"
-                                        .formatted(offsets(piece.startOffset(), hole.from()), hole.from()));
+                        givenUp.add(hiddenBy(hole, piece));
                     }
                     start = hole.to();
                 }
@@ -50,6 +48,17 @@ record PartitionFate(List<OffsetRange> kept, long end, List<String> givenUp) {
         // A later piece that holds nothing still shows how far the partition had got.
         lose(end, survivors.stream().mapToLong(Holding::endOffset).max().orElse(0), earlier, givenUp);
         return new PartitionFate(kept, end, givenUp);
+    }
+
+    private static String hiddenBy(OffsetRange hole, Holding piece) {
+        String clause =
+                "MAY HIDE from read_committed consumers those of %s whose transactions were under way at offset %d, and sets them aside"
+                        .formatted(offsets(piece.startOffset(), hole.from()), hole.from());
+        return piece.firstOnDisk() == piece.startOffset()
+                ? clause
+                : clause
+                        + " from offset %d on, since the earlier ones are in the bucket (journal %d, --partition-id %d)"
+                                .formatted(piece.firstOnDisk(), piece.journal(), piece.partitionId());
     }
 
     private static OffsetGaps gapsKnownTo(List<Holding> pieces) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -25,9 +26,15 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.cli.Quire;
+import quire.feature.tiering.object.ObjectName;
+import quire.feature.tiering.object.ObjectWriter;
+import quire.feature.tiering.object.PieceKey;
 import quire.model.OffsetRange;
 import quire.model.entry.BatchBytes;
+import quire.model.entry.CommittedBatch;
 import quire.model.entry.Entry;
 import quire.model.entry.Marker;
 import quire.model.entry.Payload;
@@ -61,10 +68,14 @@ class GivenUpCommandTest {
     }
 
     private static Entry entry(long offset, String text) {
+        return new Entry(offset, 3, 1000, new Payload.Batch(9, batch(offset, text)));
+    }
+
+    private static BatchBytes batch(long offset, String text) {
         Header[] headers = {new RecordHeader("via", new byte[] {-1}), new RecordHeader("via", null)};
         var records = MemoryRecords.withRecords(
                 offset, Compression.gzip().build(), 3, new SimpleRecord(7, null, text.getBytes(UTF_8), headers));
-        return new Entry(offset, 3, 1000, new Payload.Batch(9, new BatchBytes(Utils.toArray(records.buffer()))));
+        return new BatchBytes(Utils.toArray(records.buffer()));
     }
 
     private Path file() {
@@ -122,8 +133,59 @@ class GivenUpCommandTest {
         assertThat(run(1).lines()).containsExactly("acme.orders-3 0 paid");
     }
 
+    @Test
+    void messagesThatWereLeftInTheBucketArePrintedOnceEach() throws IOException {
+        upload(1, 9, 0, "paid", "shipped");
+        upload(2, 9, 1, "shipped", "delivered");
+        upload(3, 10, 0, "another partition's");
+        upload(4, 9, 2, "returned in another history");
+
+        assertThat(run(bucket(), 0, "--partition-id", "9").lines())
+                .containsExactly("9 0 paid", "9 1 shipped", "9 2 delivered", "9 2 returned in another history");
+        assertThat(run(bucket(), 1, "--partition-id", "11")).isEmpty();
+        assertThat(run(bucket(), 1)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 40})
+    void anObjectThatIsCutShortFailsTheCommandAfterTheOthersMessages(int bytesLeft) throws IOException {
+        Path cut = upload(1, 9, 0, "paid");
+        upload(2, 9, 1, "shipped");
+        Files.write(cut, Arrays.copyOf(Files.readAllBytes(cut), bytesLeft));
+
+        assertThat(run(bucket(), 1, "--partition-id", "9").lines()).containsExactly("9 1 shipped");
+    }
+
+    private Path bucket() {
+        return folder.resolve("bucket");
+    }
+
+    private Path upload(long sequence, long piece, long firstOffset, String... texts) throws IOException {
+        var name = new ObjectName(-5, 12, 3, 77, sequence);
+        var writer = new ObjectWriter(name, 100);
+        long offset = firstOffset;
+        long bytesBefore = 0;
+        for (String text : texts) {
+            BatchBytes batch = batch(offset++, text);
+            writer.add(new PieceKey(piece, 0), new CommittedBatch(piece, 1000, bytesBefore, batch));
+            bytesBefore += batch.length();
+        }
+        Path file = bucket().resolve("production").resolve(name.key());
+        Files.createDirectories(file.getParent());
+        try (var out = Files.newOutputStream(file)) {
+            for (ByteBuffer part : writer.finish().object().parts()) {
+                out.write(Utils.toArray(part));
+            }
+        }
+        return file;
+    }
+
     private String run(int expectedExitCode, String... options) {
-        String[] args = Stream.concat(Stream.of("journal", "given-up", file().toString()), Stream.of(options))
+        return run(file(), expectedExitCode, options);
+    }
+
+    private String run(Path source, int expectedExitCode, String... options) {
+        String[] args = Stream.concat(Stream.of("journal", "given-up", source.toString()), Stream.of(options))
                 .toArray(String[]::new);
         PrintStream original = System.out;
         var printed = new ByteArrayOutputStream();

@@ -15,6 +15,7 @@ import quire.broker.Holdings;
 import quire.broker.Holdings.Holding;
 import quire.cli.operate.JournalCommand.Details;
 import quire.cli.operate.JournalCommand.Replica;
+import quire.controller.recovery.Fork;
 import quire.http.report.CatalogReport;
 import quire.http.report.ClusterReport;
 import quire.model.OffsetGaps;
@@ -88,7 +89,7 @@ class LossPreviewTest {
     @Test
     void itNamesTheOffsetsWhoseCommitsTheDamageMayHide() {
         var holes = List.of(new OffsetRange(0, 20, 30), new OffsetRange(0, 40, 45));
-        var damaged = new Holding(7, 0, 5, 5, 50, 1, holes, List.of(), holes.subList(0, 1));
+        var damaged = new Holding(7, 0, 5, 5, 50, 1, holes, List.of(), holes.subList(0, 1), 5L);
 
         assertThat(offsets(Map.of(2, List.of(damaged))))
                 .containsOnlyOnce("MAY HIDE")
@@ -225,10 +226,73 @@ class LossPreviewTest {
     @Test
     void theGapOfAnEarlierLossIsNotNamedAsLostAgain() {
         var first = new Holding(5, 2, -1, 0, 8, 1, List.of());
-        var jumped = new Holding(8, 2, 0, 1000, 1005, 3, List.of(), List.of(new OffsetGaps.Gap(10, 1000)), List.of());
+        var jumped =
+                new Holding(8, 2, 0, 1000, 1005, 3, List.of(), List.of(new OffsetGaps.Gap(10, 1000)), List.of(), 1000L);
 
         assertThat(PartitionFate.of(List.of(first, jumped)).clauses())
                 .containsExactly("LOSES offsets 8 to 9", "keeps offsets 0 to 7 and offsets 1000 to 1004");
+    }
+
+    @Test
+    void neitherPreviewNamesTheJumpOfAnEarlierLoss() {
+        var jump = List.of(new OffsetGaps.Gap(10, 1000));
+
+        assertThat(metadataPreview(Map.of(1, jumpedIn(6, 0, jump)))).doesNotContain("LOSES");
+        assertThat(offsets(Map.of(2, jumpedIn(8, 2, jump)))).doesNotContain("elsewhere");
+    }
+
+    private static List<Holding> jumpedIn(int journal, long partitionId, List<OffsetGaps.Gap> gaps) {
+        return List.of(
+                new Holding(journal, partitionId, -1, 0, 10, 1, List.of()),
+                new Holding(journal, partitionId, 0, 1000, 1005, 2, List.of(), gaps, List.of(), 1000L));
+    }
+
+    @Test
+    void whatHasLeftTheDisksIsNotSaidToBeSetAside() {
+        long forgotten = PieceIds.lowestOf(2);
+        var preview = new MetadataLossPreview(new CatalogReport(
+                new MetadataPosition(0, 1, 10),
+                Map.of(),
+                8,
+                List.of(),
+                List.of(),
+                List.of(new Lineage.Skip(2, Long.MAX_VALUE))));
+        var held = List.of(evictedTo(300L, forgotten));
+
+        assertThat(preview.describe(survey(Map.of(1, held, 2, held, 3, List.of(evictedTo(null, forgotten))))))
+                .contains(
+                        "IS FORGOTTEN: the bucket, and no given-up file, has offsets 0 to 299 (journal 7, --partition-id 2097152);",
+                        "nodes [1, 2] set aside their offsets 300 to 399",
+                        "nodes [3] set aside their offsets 0 to 399, except any that have left the disk",
+                        "quire tier resume-deletion");
+        assertThat(offsets(Map.of(1, List.of(evictedTo(400L, 0)), 2, List.of(open(7, 0, 0, 10)))))
+                .contains("the bucket, and no given-up file, has offsets 0 to 399")
+                .doesNotContain("set aside their");
+    }
+
+    @Test
+    void aSideThatIsGivenUpIsSaidToStayInTheBucket() {
+        var own = new Fork.Side(7, 400, -1, List.of(new Fork.Extent(8, 1, 400, 410)));
+        var other = new Fork.Side(8, 410, -1, List.of(new Fork.Extent(7, 0, 0, 400)));
+        var fork = new Fork(0, "orders-0", List.of(own, other));
+        LossSurvey survey = survey(Map.of(1, List.of(evictedTo(300L, 0), open(8, 0, 400, 410))));
+
+        assertThat(KeepSideCommand.leftInTheBucket(fork, List.of(own), survey)).isEmpty();
+        assertThat(KeepSideCommand.leftInTheBucket(fork, List.of(other), survey))
+                .contains("has offsets 0 to 299 (journal 7, --partition-id 0)");
+    }
+
+    @Test
+    void hiddenCommitsAreSaidToBeSetAsideOnlyFromTheDisksFirstOffset() {
+        var holes = List.of(new OffsetRange(0, 20, 30));
+
+        assertThat(PartitionFate.of(List.of(new Holding(7, 0, 0, 0, 50, 1, holes, List.of(), holes, 8L)))
+                        .givenUp())
+                .anyMatch(clause -> clause.contains("sets them aside from offset 8 on"));
+    }
+
+    private static Holding evictedTo(@Nullable Long localStart, long partitionId) {
+        return new Holding(7, partitionId, 0, 0, 400, 1, List.of(), List.of(), List.of(), localStart);
     }
 
     @Test

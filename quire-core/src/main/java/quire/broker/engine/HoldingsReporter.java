@@ -54,7 +54,8 @@ final class HoldingsReporter {
                             held.piece().gaps().all(),
                             damage.getOrDefault(held.id(), List.of()).stream()
                                     .filter(range -> LostMarkers.mayHideACommit(range, replica.state()))
-                                    .toList()));
+                                    .toList(),
+                            held.localStart()));
         }
         for (long position = replica.committedEnd(); position < replica.end(); position++) {
             if (replica.entry(position).payload() instanceof Payload.Batch(long id, BatchBytes bytes)) {
@@ -72,7 +73,8 @@ final class HoldingsReporter {
                                 bytes.leaderEpoch(),
                                 damage.getOrDefault(id, List.of()),
                                 before == null ? List.of() : before.gaps(),
-                                before == null ? List.of() : before.mayHideCommits()));
+                                before == null ? List.of() : before.mayHideCommits(),
+                                before == null ? bytes.baseOffset() : before.firstOnDisk()));
             }
         }
         // Of the annexes, only a finished copy has messages that no other piece does.

@@ -36,6 +36,7 @@ public final class AdminCommandExecutor {
     private final GroupEditor groups;
     private final TopicNameGuard topicNames;
     private final Function<RestoreStep, AdminResult> restore;
+    private final boolean areRoutesInDoubt;
     private boolean isRestoring;
     private long nextProducerId;
 
@@ -58,6 +59,7 @@ public final class AdminCommandExecutor {
             Function<RestoreStep, AdminResult> restore) {
         this.restore = restore;
         this.isRestoring = state.restoration().isUnderWay();
+        this.areRoutesInDoubt = state.audit().routesInDoubt();
         this.topicNames = topicNames;
         this.pending = pending;
         this.versions = new VersionRules(state);
@@ -114,6 +116,17 @@ public final class AdminCommandExecutor {
         };
     }
 
+    /** Until the audit is over, more can be given up, and the bucket may have the only copy of that. */
+    private AdminResult resumeDeletions() {
+        if (areRoutesInDoubt) {
+            return AdminResult.refused(
+                    AdminResult.Code.INVALID,
+                    "it isn't settled yet what the loss gives up, so the bucket keeps everything; see `quire status`");
+        }
+        pending.add(new Change.ResumeDeletions());
+        return AdminResult.OK;
+    }
+
     private AdminResult restore(RestoreStep command) {
         AdminResult result = restore.apply(command);
         isRestoring |= result.isOk();
@@ -138,10 +151,7 @@ public final class AdminCommandExecutor {
                 case AdminCommand.ResetCapacity(int node) -> resetCapacity.apply(node);
                 case AdminCommand.AboutDisks word -> aboutDisks.apply(word);
                 case AdminCommand.AcceptLoss(int journal) -> acceptLoss.apply(journal);
-                case AdminCommand.ResumeDeletions _ -> {
-                    pending.add(new Change.ResumeDeletions());
-                    yield AdminResult.OK;
-                }
+                case AdminCommand.ResumeDeletions _ -> resumeDeletions();
                 case AdminCommand.MovePartitions move -> movePartitions.apply(move);
                 case AdminCommand.FinaliseUpgrade _ -> versions.finalise(pending);
                 case AdminCommand.SetControllers(List<Integer> nodes) -> voters.choose(nodes, pending);

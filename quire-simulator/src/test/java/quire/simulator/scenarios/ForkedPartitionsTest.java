@@ -58,6 +58,20 @@ class ForkedPartitionsTest extends LossStory {
     }
 
     @Test
+    void theBucketKeepsEverythingUntilASideIsKept() {
+        forkBesideAForgottenJournal();
+        letTheOthersObjectAndAcceptTheLoss();
+        awaitFork();
+
+        assertThat(cluster.administer(new AdminCommand.ResumeDeletions()).message())
+                .contains("isn't settled yet");
+        keepSide(1);
+
+        assertThat(cluster.administer(new AdminCommand.ResumeDeletions()).isOk())
+                .isTrue();
+    }
+
+    @Test
     void theOperatorKeepsWhatTheForgottenJournalHas() {
         forkBesideAForgottenJournal();
         letTheOthersObjectAndAcceptTheLoss();
