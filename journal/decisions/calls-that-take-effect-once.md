@@ -50,10 +50,24 @@ A receive that must wait is read twice.
 Asking again every few seconds, or before answering "empty", would multiply the cost of idle queues: 30,000 of them take about 0.2 cores of each of three nodes at one request in 20 s.
 The leader repeats its wake instead, each second until that node asks. That costs nothing while a queue is empty, and needs no new message.
 
+## On real nodes
+
+Four nodes on four shared cores, one run each. Six senders and eight workers asked one node and never retried. The timeout was an hour.
+
+| faults | build | confirmed | stored twice | reached nobody | 503s |
+|---|---|--:|--:|--:|--:|
+| Nine moves, and three kills, pauses and stops of the leader | 0.4.0 | 16,614 | 3 | 1 | 0 |
+| | This | 21,471 | 0 | 0 | 0 |
+| Three clean stops of the asked node, with flushes of 0.5 s | 0.4.0 | 1,523 | 0 | 18 | 0 |
+| | This | 1,600 | 0 | 0 | 31 |
+| The other three nodes upgraded from 0.4.0 in turn, each while it led | Both | 9,614 | 0 | 0 | 10 |
+
+Speed wasn't measured. `SqsOnceTest` passed on 200 seeds, after two mistakes in its own rig had been mended: a link's limit that outlasted the faults, and a request to move that looked its leader up too late.
+
 ## What is left
 
 - If the *asked* node dies, nobody knows whether its client got the messages, so they stay hidden.
-- A visibility timeout that ends before the withdrawal lets the message come again, or die, with that delivery counted.
+- A visibility timeout that ends before the withdrawal lets the message come again, or die, with that delivery counted. Preventing that would make each delivery wait for the last one's confirmation. It wasn't tried.
 - A change of visibility in doubt gets 503 unless its repeat succeeds. Recording its call in the journal would cost every release an entry's worth of state.
 - Before cluster version 4 there are no withdrawals. A receive that meets silence gets 503, and is not repeated.
 

@@ -106,7 +106,7 @@ public final class SimulatedPartition {
     public void requestMove(int journal) {
         if (row().hasLeader() && leader().process() instanceof NodeProcess process) {
             var request = new MoveMessage.RequestMoves(journal(), row().epoch(), List.of(Move.of(route(), journal)));
-            process.engine().execute(() -> leader().broker().receive(process.member, request));
+            process.engine().execute(() -> process.broker.receive(process.member, request));
         }
     }
 

@@ -3,8 +3,10 @@ package quire.simulator.scenarios;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueMessage;
 import quire.feature.queues.delivery.Acknowledgement;
@@ -25,15 +27,7 @@ class DeadLettersOnceTest extends QueueStory {
     @ParameterizedTest
     @EnumSource
     void aLetterWhoseConfirmationIsLostIsStoredOnce(Then then) {
-        SimulatedPartition letters = cluster.createPartition("letters");
-        cluster.nodes().forEach(node -> node.broker().service(QueueDesk.class).attach(new Host()));
-        configure(QueueSettings.DEAD_LETTER_TOPIC, "letters");
-        take(worker, 3);
-        SimulatedNetwork.Hold lost =
-                cluster.network().hold(sent -> sent.message() instanceof QueueMessage.LettersAppended);
-        say(1, 2, Acknowledgement.Type.REJECT);
-        cluster.runUntil(() -> lost.size() == 1, ofSeconds(1));
-        lost.close();
+        SimulatedPartition letters = rejectAndLoseTheConfirmation(1, 2);
         say(0, 1, Acknowledgement.Type.REJECT);
 
         switch (then) {
@@ -49,5 +43,29 @@ class DeadLettersOnceTest extends QueueStory {
 
         assertThat(letters.consumeAll()).containsExactly("[1-2]", "[0-1]");
         assertThat(describe().totals().deadLettered()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The same batch can't be made again", withExceptions = AssertionError.class)
+    void aLetterIsStoredOnceThoughAnotherOfItsBatchIsTrimmedMeanwhile() {
+        SimulatedPartition letters = rejectAndLoseTheConfirmation(0, 2);
+
+        cluster.await(jobs.trimVia(jobs.leader(), 1));
+        cluster.runFor(ofSeconds(15));
+
+        assertThat(letters.consumeAll()).containsExactly("[0-2]");
+    }
+
+    private SimulatedPartition rejectAndLoseTheConfirmation(long from, long to) {
+        SimulatedPartition letters = cluster.createPartition("letters");
+        cluster.nodes().forEach(node -> node.broker().service(QueueDesk.class).attach(new Host()));
+        configure(QueueSettings.DEAD_LETTER_TOPIC, "letters");
+        take(worker, 3);
+        SimulatedNetwork.Hold lost =
+                cluster.network().hold(sent -> sent.message() instanceof QueueMessage.LettersAppended);
+        say(from, to, Acknowledgement.Type.REJECT);
+        cluster.runUntil(() -> lost.size() == 1, ofSeconds(1));
+        lost.close();
+        return letters;
     }
 }

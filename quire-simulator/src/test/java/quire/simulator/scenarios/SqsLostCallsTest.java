@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.SqsAnswer;
 import quire.feature.queues.SqsDesk;
 import quire.feature.queues.SqsMessage;
@@ -105,6 +106,34 @@ class SqsLostCallsTest extends SqsThroughAnotherNode {
 
         cluster.healAndSettle();
 
+        assertThat(messagesIn(poll(queue, 0))).containsExactly("job#1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "No other node can tell whether its client got them", withExceptions = AssertionError.class)
+    void messagesAreGivenBackThoughTheirNodeDies() {
+        answerTo(send("job"));
+        var _ = withReplyLost(poll(queue, 0), Then.NOTHING);
+
+        asked.kill();
+        cluster.runFor(ofSeconds(15));
+
+        asked = queue.leader();
+        assertThat(messagesIn(poll(queue, 0))).containsExactly("job#1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Every delivery would have to wait for the last one's confirmation",
+            withExceptions = AssertionError.class)
+    void aLostDeliveryIsNotCountedThoughItsTimeoutEndsFirst() {
+        answerTo(send("job"));
+        var brief = new SqsDesk.Wanted(1, 1000, 500, 0);
+        var _ = withReplyLost(
+                deskOf(asked).receive(queue.topic(), brief, PRESENT).answer(), Then.NOTHING);
+        cluster.runFor(ofSeconds(1));
+
+        asked = queue.leader();
         assertThat(messagesIn(poll(queue, 0))).containsExactly("job#1");
     }
 

@@ -40,7 +40,7 @@ class SqsOnceTest extends SqsThroughAnotherNode {
     private boolean isUnderLoad = true;
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("sqs.seeds", 12));
+        return LongStream.range(Long.getLong("sqs.first", 0), Long.getLong("sqs.seeds", 12));
     }
 
     @ParameterizedTest
@@ -62,8 +62,8 @@ class SqsOnceTest extends SqsThroughAnotherNode {
             work();
         }
 
-        cluster.healAndSettle();
         cluster.nodes().forEach(node -> cluster.network().limitLinksOf(node, 0));
+        cluster.healAndSettle();
         isUnderLoad = false;
         IntStream.range(0, 200).forEach(_ -> work());
         assertThat(openRequests).as("requests besides the long polls").isEqualTo(openPolls);
