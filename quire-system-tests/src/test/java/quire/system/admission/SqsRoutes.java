@@ -69,7 +69,7 @@ public final class SqsRoutes {
                         false,
                         object(URL + ",\"MessageBody\":\"" + "x".repeat(10_000) + "\"")),
                 proved("ReceiveMessage", "200 names", false, false, object(poll + "[" + names + "]")),
-                proved("ListQueues", "the longest URLs", true, true, object("")),
+                proved("ListQueues", "the longest URLs", true, false, object("")),
                 new Route("ReceiveMessage", "a reply in XML", true, true, (tenant, socket) -> {
                     BareSqsClient sqs = proved(tenant, socket);
                     String form = "Action=ReceiveMessage&MaxNumberOfMessages=10&VisibilityTimeout=0&QueueUrl=";

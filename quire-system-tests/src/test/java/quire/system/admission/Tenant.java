@@ -25,8 +25,8 @@ public final class Tenant {
     static final String TOPIC = "logs";
     static final Duration PATIENCE = Duration.ofSeconds(120);
 
-    /** XML takes five bytes for each. */
-    private static final String MESSAGE = "&".repeat(200_000);
+    /** XML takes five bytes for each, which is more than the kernel buffers of a reply over loopback. */
+    private static final String LARGE_MESSAGE = "&".repeat(900_000);
 
     final ClientLogin login;
     final Dialler dialler;
@@ -45,7 +45,7 @@ public final class Tenant {
         dialler = new Dialler(login, ports, PATIENCE);
     }
 
-    /** Gets its key, and makes its topic, and its queue with one large message. */
+    /** Gets its key, and makes its topic and its queue. */
     public void prepare() throws IOException {
         Await.until(login.name() + " has its key", PATIENCE, () -> {
             String answer = HttpRoutes.ask(login, port, trust, "POST /api/access-key?name=" + login.name());
@@ -53,11 +53,14 @@ public final class Tenant {
             return true;
         });
         createQueue(QUEUE);
-        call("SendMessage", "{\"QueueUrl\":\"%s\",\"MessageBody\":\"%s\"}".formatted(QUEUE, MESSAGE));
         try (var kafka = new RoutingClient(dialler, 1)) {
             kafka.createTopic(TOPIC, 1, Map.of("compression.type", "uncompressed"));
         }
         findLeaders();
+    }
+
+    public void sendLargeMessage() {
+        call("SendMessage", "{\"QueueUrl\":\"%s\",\"MessageBody\":\"%s\"}".formatted(QUEUE, LARGE_MESSAGE));
     }
 
     /** As many as one listing shows, with the longest names. */
@@ -67,7 +70,7 @@ public final class Tenant {
                 .toList();
     }
 
-    public void findLeaders() {
+    private void findLeaders() {
         Await.until(login.name() + " knows its leaders", PATIENCE, () -> {
             try (var kafka = new RoutingClient(dialler, 1)) {
                 queuePort = kafka.leader(QUEUE, 0);

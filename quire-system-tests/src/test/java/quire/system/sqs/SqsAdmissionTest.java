@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import quire.security.AccessKey;
@@ -20,6 +21,7 @@ import quire.system.ClusterSecurity;
 import quire.system.TestCluster;
 
 /** SQS's requests keep to the rules that Kafka's do: for strangers, quotas, slow clients, late requests and the audit log. */
+@Tag("cores:2")
 class SqsAdmissionTest {
     @RegisterExtension
     static final TestCluster CLUSTER = TestCluster.ofNodes(3);
