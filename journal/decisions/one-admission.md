@@ -35,7 +35,7 @@ A signature covers the body, so up to 4 MiB is read from somebody who may know o
 - **Refusing a request that has waited 8 s for memory,** as for a debt. It looked like the quick refusal that a limit should give. But 64 senders on a link of 32 Mbit/s wait longer than that in plain use. They now wait as Kafka's do, and 172 of a possible 195 messages got through.
 - **Charging a long poll for all of its 3 KiB or so.** By arithmetic, 30,000 of them would fill the pool that writes use. So the usual size counts as part of a connection.
 - **Giving back a receive's messages whenever its reply finds no room.** A tenant with many workers and large messages would do that constantly. They wait instead.
-- **That a reply which isn't read stays in the node.** Over loopback the kernel takes about 2.5 MB. The test's first listings and replies held nothing, and passed on the old release.
+- **That a reply which isn't read stays in the node.** Over loopback the kernel takes about 2.5 MB. The test's listings held nothing, and passed on the old release. Its receives now have replies of 4.5 MB.
 
 ## The test
 
@@ -50,7 +50,18 @@ It is shallow for Kafka: generated requests are large, but most are refused item
 One run, with 600 connections and a heap of 1 GiB, on a busy machine. The figures are the first node's growth in MiB, two seconds into the crowd: `quire_client_held_bytes`, and the heap after a full collection.
 The two were read a second or so apart. `ADMISSION_ROUTES=PATTERN bin/test AdmissionTest` prints them.
 
-MEASURED
+| input | one tenant: counted | heap | 600 tenants: counted | heap |
+|---|---|---|---|---|
+| SendMessage of 10 KB | 21 | 21 | 21 | 25 |
+| SendMessage of 1 MB, with one character beyond Latin-1 | 40 | 54 | 86 | 133 |
+| ReceiveMessage with 200 names | 32 | 16 | 32 | 16 |
+| ReceiveMessage's replies of 1 MB, in XML | 8 | 4 | 24 | 15 |
+| Metadata of about 3 MB | 56 | 19 | 99 | 37 |
+| OffsetFetch, the same | 42 | 19 | 92 | 40 |
+| CreateTopics, the same | 48 | 20 | 90 | 41 |
+
+SQS's requests are counted within a factor of two. Kafka's questions are counted at two to three times their heap, but their frames are in direct memory, which grew by 36 and 32 MiB for Metadata.
+Produce and Fetch weren't measured. Nor were replies that wait in their sockets: those are in pooled direct memory, and are counted by their exact length.
 
 ## What is left
 

@@ -3,21 +3,20 @@ package quire.system.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.util.Comparator;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.io.UncheckedIOException;
-import org.jspecify.annotations.Nullable;
-import quire.system.Processes;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +26,7 @@ import quire.security.ClientLogin;
 import quire.system.Await;
 import quire.system.ClusterSecurity;
 import quire.system.NodeProcess;
+import quire.system.Processes;
 import quire.system.TestCluster;
 import quire.system.admission.Crowd;
 import quire.system.admission.HttpRoutes;
@@ -110,9 +110,9 @@ class AdmissionTest {
                         .filter(route -> route.needsFlushes() == needsFlushes && !route.isHeavy())
                         .toList());
         // Replies come first, while the queues hold only the large messages.
-        Stream<Route> heavy = routes.stream().filter(Route::isHeavy).sorted(Comparator.comparing(route -> !route.needsFlushes()));
-        return Stream.concat(heavy.map(List::of), mixed)
-                .toList();
+        Stream<Route> heavy =
+                routes.stream().filter(Route::isHeavy).sorted(Comparator.comparing(route -> !route.needsFlushes()));
+        return Stream.concat(heavy.map(List::of), mixed).toList();
     }
 
     private static void withstand(Scene scene, List<Tenant> tenants, List<Route> routes) throws IOException {
@@ -127,10 +127,12 @@ class AdmissionTest {
             }
             crowd.send();
             var released = CompletableFuture.runAsync(
-                    () -> releaseFlushes(scene), CompletableFuture.delayedExecutor(CROWD_TIME.toMillis(), TimeUnit.MILLISECONDS));
+                    () -> releaseFlushes(scene),
+                    CompletableFuture.delayedExecutor(CROWD_TIME.toMillis(), TimeUnit.MILLISECONDS));
             if (before != null) {
                 Await.sleep(CROWD_TIME.dividedBy(2));
-                System.out.println(what + ": " + Memory.of(nodes.getFirst(), scene).beyond(before));
+                System.out.println(
+                        what + ": " + Memory.of(nodes.getFirst(), scene).beyond(before));
             }
             Duration longest = serveThroughout(flushesHang ? scene.quiet::looksUp : scene.quiet::writesAndReads, nodes);
             released.join();
@@ -142,7 +144,10 @@ class AdmissionTest {
                 assertThat(node.log()).as("the log after %s", what).doesNotContain("OutOf");
             }
         }
-        Await.until("nothing is held after " + what, PATIENCE, () -> nodes.stream().allMatch(node -> metric(HELD, node, scene) == 0));
+        Await.until(
+                "nothing is held after " + what,
+                PATIENCE,
+                () -> nodes.stream().allMatch(node -> metric(HELD, node, scene) == 0));
         Await.until("writes resume after " + what, PATIENCE, scene.quiet::writesAndReads);
     }
 
@@ -187,10 +192,14 @@ class AdmissionTest {
     private record Memory(long heldKib, long liveHeapKib, long directKib) {
         static Memory of(NodeProcess node, Scene scene) {
             long held = metric(HELD, node, scene);
-            String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-            String histogram = Processes.run(jcmd, "" + node.pid(), "GC.class_histogram").checked().strip();
+            String jcmd =
+                    Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+            String histogram = Processes.run(jcmd, "" + node.pid(), "GC.class_histogram")
+                    .checked()
+                    .strip();
             long live = Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
-            return new Memory(held >> 10, live >> 10, metric("jvm_buffer_memory_used_bytes{id=\"direct\"", node, scene) >> 10);
+            return new Memory(
+                    held >> 10, live >> 10, metric("jvm_buffer_memory_used_bytes{id=\"direct\"", node, scene) >> 10);
         }
 
         Memory beyond(Memory before) {
