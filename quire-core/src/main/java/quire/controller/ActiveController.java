@@ -88,6 +88,7 @@ final class ActiveController {
     private final CommitWriter writer;
     private long tick;
     private boolean balanceDue;
+    private boolean isBucketClaimed;
     private boolean decisionDue = true;
     private boolean busy;
     private boolean retired;
@@ -223,6 +224,7 @@ final class ActiveController {
                     mover.requestRoomFor(routes);
                 }
             }
+            case ControlMessage.BucketClaimed _ -> isBucketClaimed = true;
             case MoveMessage.Stay stay -> mover.stays().add(stay);
             case MoveMessage.PieceReport report -> auditor.onReport(report);
             case ControlMessage.Reach(List<Member> present) ->
@@ -321,6 +323,9 @@ final class ActiveController {
     private void decideAsUsual(PendingCommit pending) {
         decideLiveness(pending, rescue::mayRegister);
         voters.record(pending);
+        if (isBucketClaimed && !state.hasBucket() && state.versions().allows(4)) {
+            pending.add(new Change.RecordBucket());
+        }
         // A follower that has asked to join may be needed if a node has just been lost.
         if (journalRequests.isDue() || !pending.changes().isEmpty()) {
             journalRequests.takeAll().forEach(asked -> elector.handle(asked.member(), asked.request(), pending));

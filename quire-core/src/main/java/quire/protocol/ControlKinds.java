@@ -13,6 +13,7 @@ import quire.protocol.ControlMessage.AboutJournal;
 import quire.protocol.ControlMessage.AdminReply;
 import quire.protocol.ControlMessage.AdminRequest;
 import quire.protocol.ControlMessage.Backlog;
+import quire.protocol.ControlMessage.BucketClaimed;
 import quire.protocol.ControlMessage.Canvass;
 import quire.protocol.ControlMessage.ClockQuery;
 import quire.protocol.ControlMessage.ClockReading;
@@ -151,6 +152,7 @@ final class ControlKinds {
                     (m, out) ->
                             out.struct(m.of(), Member::write).bool(m.fatal()).string(m.reason()),
                     in -> new Rejection(in.struct(Member::read), in.bool(), in.string()))
+            .add(62, BucketClaimed.class, (_, _) -> {}, _ -> new BucketClaimed())
             .add(49, Canvass.class, (_, _) -> {}, _ -> new Canvass())
             .add(50, Roll.class, (_, _) -> {}, _ -> new Roll())
             .add(51, Present.class, (_, _) -> {}, _ -> new Present())

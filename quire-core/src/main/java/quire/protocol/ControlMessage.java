@@ -4,6 +4,7 @@ import java.util.List;
 import quire.model.Message;
 import quire.model.PeerReply;
 import quire.model.ToController;
+import quire.model.codec.Since;
 import quire.model.metadata.Address;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.AdminResult;
@@ -116,6 +117,10 @@ public sealed interface ControlMessage extends Message {
      * @param results of the request's first commands. The others have not been carried out, and never will be under this id.
      */
     record AdminReply(long id, long version, List<AdminResult> results) implements ControlMessage, PeerReply {}
+
+    /** The sender uses a prefix that the cluster has claimed. It says so until the metadata does. */
+    @Since(4)
+    record BucketClaimed() implements ControlMessage, ToController {}
 
     /** Asks a leader to finish what it has begun and then resign in favour of another member. */
     record Yield(int journal, int epoch, int successor) implements ControlMessage {}

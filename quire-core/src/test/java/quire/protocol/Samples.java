@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import quire.model.Message;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Kinds;
+import quire.model.codec.Since;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.FeaturePayload;
 import quire.model.entry.Payload;
@@ -92,7 +93,8 @@ final class Samples {
             AcceptedLosses acceptedLosses,
             Controllers controllers,
             Versions versions,
-            Restoration restoration) {}
+            Restoration restoration,
+            @Since(4) boolean hasBucket) {}
 
     record Forgotten(List<ForgottenTopics.Owner> owners, List<Long> deleted) {}
 

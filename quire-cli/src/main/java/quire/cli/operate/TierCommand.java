@@ -69,6 +69,12 @@ public final class TierCommand {
                                     ? String.format(Locale.ROOT, "%.1f", seconds / 3600.0)
                                     : ""));
             lines.add(table.toString());
+            status.nodes().stream()
+                    .flatMap(node -> Stream.ofNullable(node.restoredFrom()).flatMap(List::stream))
+                    .distinct()
+                    .forEach(prefix -> lines.add(
+                            "Restored messages are read under the prefix '%s'. Copy it along with the cluster's own."
+                                    .formatted(prefix)));
         }
         status.problems().forEach(lines::add);
         return lines.toString();

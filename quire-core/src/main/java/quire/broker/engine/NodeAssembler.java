@@ -135,7 +135,7 @@ final class NodeAssembler {
                 () -> cluster.versions().allows(host.build().oldest()) ? cluster.clusterId() : 0,
                 cluster::restoration,
                 () -> ClusterRoll.of(
-                        self,
+                        config.self(),
                         cluster,
                         store.journals().stream().map(id -> store.replica(id).state())),
                 host.engine(),
@@ -226,7 +226,7 @@ final class NodeAssembler {
                 services,
                 this::onMetadata);
         var neighbours = new NeighbourProbes(self, host, cluster::topology, host::elapsedNanos);
-        var vitals = new VitalsMonitor(host, cluster, store, neighbours, delays, journals, background);
+        var vitals = new VitalsMonitor(host, cluster, store, neighbours, delays, journals, background, bucket);
         heartbeat = new HeartbeatResponder(
                 messenger,
                 cluster,
@@ -261,6 +261,7 @@ final class NodeAssembler {
         services.everyTick(quietWindow::tick, hotWindow::tick, messenger::tick);
         services.add(spaceAdmission);
         services.add(bucket);
+        services.add(new BucketRecorder(cluster, bucket, messenger));
         services.add(evicted);
         services.everyTick(detachedReads::tick);
         var context = new FeatureContext(

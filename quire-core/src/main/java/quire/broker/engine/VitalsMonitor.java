@@ -7,6 +7,7 @@ import quire.broker.Host;
 import quire.broker.journal.HostedJournals;
 import quire.broker.link.NeighbourProbes;
 import quire.broker.status.FollowerDelays;
+import quire.feature.tiering.bucket.BucketService;
 import quire.model.Ticks;
 import quire.model.budget.BackgroundBudget;
 import quire.model.metadata.ClusterState;
@@ -30,6 +31,7 @@ final class VitalsMonitor implements NodeService {
     private final FollowerDelays delays;
     private final HostedJournals journals;
     private final BackgroundBudget budget;
+    private final BucketService bucket;
     private long tick;
     private long tickNanos;
     private double secondsPerTick = TICK_SECONDS;
@@ -50,7 +52,8 @@ final class VitalsMonitor implements NodeService {
             NeighbourProbes probes,
             FollowerDelays delays,
             HostedJournals journals,
-            BackgroundBudget budget) {
+            BackgroundBudget budget,
+            BucketService bucket) {
         this.host = host;
         this.cluster = cluster;
         this.store = store;
@@ -58,6 +61,7 @@ final class VitalsMonitor implements NodeService {
         this.delays = delays;
         this.journals = journals;
         this.budget = budget;
+        this.bucket = bucket;
     }
 
     @Override
@@ -109,6 +113,9 @@ final class VitalsMonitor implements NodeService {
         List<NodeCondition> faults = new ArrayList<>(host.faults());
         if (hasReadFailed) {
             faults.add(NodeCondition.UNREADABLE_DISK);
+        }
+        if (bucket.isAstray() && cluster.versions().allows(4)) {
+            faults.add(NodeCondition.NO_BUCKET);
         }
         return new Vitals(
                 probes.takeEchoes(),

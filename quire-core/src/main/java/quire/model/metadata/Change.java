@@ -3,6 +3,7 @@ package quire.model.metadata;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Kinds;
+import quire.model.codec.Since;
 
 /** One row of metadata, as the controller changes it. */
 public sealed interface Change {
@@ -61,6 +62,10 @@ public sealed interface Change {
 
     /** See {@link Restoration#ownsSources}. */
     record OwnSources() implements Change {}
+
+    /** See {@link ClusterState#hasBucket}. */
+    @Since(4)
+    record RecordBucket() implements Change {}
 
     /** @param nextTopicNumber no topic that is made from now on has a lower one */
     record PutRestoration(Restoration restoration, long nextTopicNumber) implements Change {}
@@ -159,6 +164,7 @@ public sealed interface Change {
                     (m, out) -> out.int32(m.journal()).int64(m.topicsBelow()).int64(m.offsetFloor()),
                     in -> new RecordLoss(in.int32(), in.int64(), in.int64()))
             .add(61, ResumeDeletions.class, (_, _) -> {}, _ -> new ResumeDeletions())
+            .add(92, RecordBucket.class, (_, _) -> {}, _ -> new RecordBucket())
             .add(91, OwnSources.class, (_, _) -> {}, _ -> new OwnSources())
             .add(
                     90,

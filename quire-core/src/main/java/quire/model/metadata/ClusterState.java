@@ -31,6 +31,7 @@ public final class ClusterState {
     private volatile AcceptedLosses acceptedLosses = AcceptedLosses.NONE;
 
     private volatile Restoration restoration = Restoration.NONE;
+    private volatile boolean hasBucket;
 
     /** Hears of each topic as it changes. */
     public interface Observer {
@@ -111,6 +112,11 @@ public final class ClusterState {
 
     public Restoration restoration() {
         return restoration;
+    }
+
+    /** Whether the cluster has claimed a prefix in a bucket. It is recorded only from cluster version 4. */
+    public boolean hasBucket() {
+        return hasBucket;
     }
 
     public AcceptedLosses acceptedLosses() {
@@ -194,6 +200,7 @@ public final class ClusterState {
                 case Change.PutReceipt(Receipt receipt) -> receipts.add(receipt);
                 case Change.ResumeDeletions _ -> acceptedLosses = acceptedLosses.withDeletionsResumed();
                 case Change.OwnSources _ -> restoration = restoration.owningSources();
+                case Change.RecordBucket _ -> hasBucket = true;
                 case Change.PutAudit put -> audit = put.audit();
                 case Change.PutControllers put -> controllers = put.controllers();
                 case Change.PutRestoration put -> {
@@ -299,7 +306,8 @@ public final class ClusterState {
                 .struct(acceptedLosses, AcceptedLosses::write)
                 .struct(controllers, Controllers::write)
                 .struct(versions, Versions::write)
-                .struct(restoration, Restoration::write);
+                .struct(restoration, Restoration::write)
+                .bool(hasBucket);
         return () -> MetadataFormat.large(whole -> whole.struct(
                 routes,
                 (_, out) -> out.append(before)
@@ -355,6 +363,7 @@ public final class ClusterState {
         controllers = in.struct(Controllers::read);
         versions = in.struct(Versions::read);
         restoration = in.struct(Restoration::read);
+        hasBucket = in.bool();
         snapshotVersion = newVersion;
         version = newVersion;
         return true;

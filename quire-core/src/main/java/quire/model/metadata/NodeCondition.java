@@ -12,6 +12,8 @@ public enum NodeCondition implements Coded {
     SLOW_WRITES(2, "is slow to store writes"),
     SLOW_ANSWERS(3, "is slow to answer other nodes"),
     UNREADABLE_DISK(4, "can't read its disk"),
+    /** From cluster version 4. */
+    NO_BUCKET(10, "lacks the cluster's bucket and prefix"),
     EXPIRED_CERTIFICATE(5, "has an expired certificate"),
     NO_FRONT_DOOR(6, "isn't reached by the front door"),
     STUCK_THREAD(7, "has a stuck thread"),

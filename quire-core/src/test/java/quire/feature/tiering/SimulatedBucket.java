@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import quire.feature.tiering.bucket.ClusterRoll;
+import quire.model.metadata.Member;
 import quire.spi.Bucket;
 import quire.spi.BucketException;
 import quire.spi.BucketException.Reason;
@@ -24,7 +25,7 @@ import quire.spi.Buffers;
 /** A bucket in memory, for one thread, that misbehaves as it is told to. It is as slow as the executor that carries its calls. */
 public final class SimulatedBucket implements Bucket {
     /** For a node that needs no other to agree on its prefix. */
-    public static final ClusterRoll ALONE = new ClusterRoll(0, Set.of(0), Set.of(0), 1, 1, false);
+    public static final ClusterRoll ALONE = new ClusterRoll(Member.placeholder(0), Map.of(), Set.of(0), 1, 1, false);
 
     public enum Fault {
         /** Down or throttling: the call does nothing. */

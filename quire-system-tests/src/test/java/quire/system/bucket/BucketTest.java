@@ -312,6 +312,7 @@ class BucketTest {
                 "its own backups allow it to take over",
                 LIMIT,
                 () -> quire(cluster, "tier", "take-over").out().contains("are deleted"));
+        assertThat(quire(cluster, "tier", "status").out()).contains("are read under the prefix 'first/'");
         assertThat(quire(cluster, "restore", "--from-prefix", "first").err()).contains("has taken over the prefix");
     }
 

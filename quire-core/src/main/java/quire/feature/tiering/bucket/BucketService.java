@@ -12,6 +12,8 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quire.model.Ticks;
 import quire.model.budget.BackgroundBudget;
 import quire.model.codec.MalformedException;
@@ -30,7 +32,10 @@ import quire.spi.NodeService;
  */
 public final class BucketService implements NodeService {
 
+    private static final Logger LOG = LoggerFactory.getLogger(BucketService.class);
     private static final int READS_OF_DAMAGE = 3;
+    private static final String MISSING =
+            "the cluster has one, but this node has no bucket.name, so it makes no backups and reads no old messages; give it the other nodes' bucket.* settings";
 
     private record Connection(BucketHost host, RetryingBucket bucket) {}
 
@@ -43,6 +48,7 @@ public final class BucketService implements NodeService {
     private final BackgroundBudget budget;
     private final BucketTraffic traffic = new BucketTraffic();
     private final RefusedDeletions refusedDeletions = new RefusedDeletions();
+    private volatile boolean isMissing;
     private long ticks;
     private @Nullable CompletableFuture<Void> erasureTrial;
 
@@ -70,19 +76,34 @@ public final class BucketService implements NodeService {
         return connection != null;
     }
 
-    /** Whether the prefix has been shown to be this cluster's since the node started. Nothing is written or deleted before, or during a restore. */
-    public boolean mayWrite() {
-        return claim.isHeld() && !restoration.get().isUnderWay();
+    /** Whether this node was given no bucket, though it knows that its cluster has one. */
+    public boolean isMissing() {
+        return isMissing;
     }
 
-    /** Whether that node has shown that it has this bucket and prefix. For the engine thread. */
+    /** Whether this node's settings keep it from the bucket that its cluster has, so that others had better lead. For the engine thread. */
+    public boolean isAstray() {
+        return isMissing || (claim.isRefused() && roll.get().hasPlace());
+    }
+
+    /** Whether the prefix has been shown to be this cluster's. */
+    public boolean hasClaim() {
+        return claim.isHeld();
+    }
+
+    /** Whether the prefix has been shown to be this cluster's since the node started. Nothing is written or deleted before, or during a restore. */
+    public boolean mayWrite() {
+        return hasClaim() && !restoration.get().isUnderWay();
+    }
+
+    /** Whether that node's latest run has shown that it has this bucket and prefix. For the engine thread. */
     public boolean isSharedBy(int node) {
         return claim.isSharedBy(node);
     }
 
     /** Whether that node's bucket.key is the one that most nodes have. */
     public boolean hasUsualKey(int node) {
-        return claim.hasUsualKey(node);
+        return claim.attendance().hasUsualKey(node);
     }
 
     /** Fails unless the bucket answers just now, and no restored cluster has taken the prefix over. */
@@ -179,7 +200,7 @@ public final class BucketService implements NodeService {
 
     /** What is wrong with the bucket just now, if anything. */
     public Optional<String> trouble() {
-        return claim.failure().or(traffic::trouble);
+        return isMissing ? Optional.of(MISSING) : claim.failure().or(traffic::trouble);
     }
 
     private Connection connection() {
@@ -192,6 +213,11 @@ public final class BucketService implements NodeService {
     @Override
     public void tick() {
         if (connection == null) {
+            if (!isMissing
+                    && (!restoration.get().sources().isEmpty() || roll.get().hasPlace())) {
+                isMissing = true;
+                LOG.error("This node can't use the bucket: {}", MISSING);
+            }
             return;
         }
         traffic.tick();
@@ -214,7 +240,7 @@ public final class BucketService implements NodeService {
     /** A restart forgets the refusals so far, and a login that may not list versions can't find what they left. This brings the warning back. */
     private CompletableFuture<Void> tryErasure() {
         var marks = new NodeMarks(bucket(), clusterId.getAsLong());
-        String name = "trial-" + roll.get().self();
+        String name = "trial-" + roll.get().self().node();
         return marks.put(name).thenCompose(_ -> deleteWhatCanBe(marks.keysOf(List.of(name))));
     }
 
@@ -225,11 +251,13 @@ public final class BucketService implements NodeService {
 
     @Override
     public List<String> warnings() {
+        // While the prefix isn't known to be the cluster's, those who differ from it may be the ones who are right.
+        List<String> differences = hasClaim() ? claim.attendance().warnings() : List.of();
         return Stream.of(
-                        trouble().map(why -> "can't use the bucket: " + why),
-                        refusedDeletions.warning(),
-                        claim.keyWarning())
-                .flatMap(Optional::stream)
+                        trouble().map(why -> "can't use the bucket: " + why).stream(),
+                        refusedDeletions.warning().stream(),
+                        differences.stream())
+                .flatMap(each -> each)
                 .toList();
     }
 }

@@ -2,13 +2,9 @@ package quire.feature.tiering.bucket;
 
 import static quire.model.WatchedFuture.completedFuture;
 
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -22,7 +18,7 @@ import quire.spi.BucketException;
 
 /**
  * Finds out whether this node's bucket and prefix are its cluster's, and goes on checking that. A cluster has one place: its nodes each
- * leave a {@linkplain NodeMarks mark} where their settings point, and only a place with most of them becomes the cluster's.
+ * leave a {@linkplain NodeMarks mark} where their settings point, and only a place with {@linkplain ClusterRoll#of enough of them} becomes the cluster's.
  * The engine thread ticks it, and any may ask.
  */
 final class PrefixClaim {
@@ -40,9 +36,11 @@ final class PrefixClaim {
     private final Executor engine;
     private volatile boolean isHeld;
     private volatile @Nullable String failure;
-    private volatile Map<Integer, String> fingerprints = Map.of();
-    private volatile boolean hasOddKey;
+    private volatile Attendance attendance = Attendance.UNKNOWN;
+    private boolean isRefused;
     private boolean isChecking;
+    private boolean hasNewMetadata;
+    private Map<Integer, ClusterRoll.Entry> checkedNodes = Map.of();
     private int ticksUntilCheck;
     private int retryTicks = 1;
 
@@ -59,29 +57,27 @@ final class PrefixClaim {
         return Optional.ofNullable(failure);
     }
 
-    /** For the engine thread. If that node has no mark here, the next check comes soon. */
+    /** Whether the bucket has answered, and this prefix isn't the cluster's. For the engine thread. */
+    boolean isRefused() {
+        return isRefused;
+    }
+
+    /**
+     * For the engine thread. If that node has no mark here, the next check comes soon. A prefix that most nodes have left, as for a copy in another
+     * bucket, is nobody's.
+     */
     boolean isSharedBy(int node) {
-        boolean isMarked = fingerprints.containsKey(node);
+        boolean isMarked = attendance.isOfMost() && attendance.users().contains(node);
         ticksUntilCheck = isMarked ? ticksUntilCheck : Math.min(ticksUntilCheck, LONGEST_RETRY_TICKS / 2);
         return isMarked;
     }
 
-    /** Whether no other bucket.key is on more nodes than this node's. */
-    boolean hasUsualKey(int node) {
-        Map<Integer, String> all = fingerprints;
-        return all.get(node) instanceof String own
-                && all.values().stream()
-                        .distinct()
-                        .allMatch(other ->
-                                Collections.frequency(all.values(), other) <= Collections.frequency(all.values(), own));
-    }
-
-    Optional<String> keyWarning() {
-        return Optional.of("has another bucket.key than most nodes, so it leaves the catalog's backups to them")
-                .filter(_ -> hasOddKey);
+    Attendance attendance() {
+        return attendance;
     }
 
     void onMetadata() {
+        hasNewMetadata = true;
         if (!isHeld && failure == null) {
             ticksUntilCheck = 0;
         }
@@ -89,28 +85,39 @@ final class PrefixClaim {
 
     /** Before the node has found its cluster it can only look, but that shows a wrong endpoint or login. */
     void tick(long clusterId, Supplier<ClusterRoll> roll, Restoration restoration) {
-        if (isChecking || --ticksUntilCheck >= 0) {
+        if (isChecking || (--ticksUntilCheck >= 0 && !haveNodesChanged(roll))) {
             return;
         }
         isChecking = true;
+        ClusterRoll present = roll.get();
+        checkedNodes = present.nodes();
         answerUnderSources(restoration, clusterId);
         CompletableFuture<?> answer = clusterId == 0
                 ? PrefixOwner.owners(service.bucket())
-                : check(new NodeMarks(service.bucket(), clusterId), roll.get());
+                : check(new NodeMarks(service.bucket(), clusterId), present);
         var _ = answer.whenCompleteAsync(
                 (_, thrown) -> {
                     isChecking = false;
                     if (thrown == null) {
                         failure = null;
+                        isRefused = false;
                         isHeld = clusterId != 0;
+                        retryTicks = 1;
                     } else {
                         onFailed(Failures.cause(thrown));
                     }
-                    ticksUntilCheck = isHeld
+                    ticksUntilCheck = isHeld && attendance.missedChecks().isEmpty()
                             ? Ticks.ofMillis((int) NodeMarks.checkMillis(service.settings()))
                             : thrown != null && failure == null ? retryTicks : LONGEST_RETRY_TICKS;
                 },
                 engine);
+    }
+
+    /** One that has restarted may have other settings. */
+    private boolean haveNodesChanged(Supplier<ClusterRoll> roll) {
+        boolean mayHave = hasNewMetadata;
+        hasNewMetadata = false;
+        return mayHave && !roll.get().nodes().equals(checkedNodes);
     }
 
     /** This cluster reads its predecessors' objects, which another that was restored from them would erase once it took them over. */
@@ -124,8 +131,10 @@ final class PrefixClaim {
     }
 
     private void onFailed(Throwable cause) {
-        isHeld &=
-                !(cause instanceof BucketException refusal && refusal.reason() == BucketException.Reason.MISCONFIGURED);
+        boolean isOfSettings = cause instanceof TooFewMarks
+                || (cause instanceof BucketException refusal
+                        && refusal.reason() == BucketException.Reason.MISCONFIGURED);
+        isHeld &= !isOfSettings;
         if (cause instanceof TooFewMarks && retryTicks < LONGEST_RETRY_TICKS / 2) {
             retryTicks++;
             failure = null;
@@ -136,66 +145,87 @@ final class PrefixClaim {
                         Failures.describe(cause));
             }
             failure = Failures.describe(cause);
+            isRefused |= isOfSettings;
         }
     }
 
     private CompletableFuture<Void> check(NodeMarks marks, ClusterRoll roll) {
-        String own = NodeMarks.nameOf(roll.self(), marks.fingerprintOf(service.catalogSecret()));
+        List<String> own = List.of(
+                NodeMarks.nameOf(roll.self().node(), marks.fingerprintOf(service.catalogSecret())),
+                RunMarks.nameOf(roll.self(), service.settings().uploadMillis()));
         return PrefixOwner.requireNoHeir(marks.bucket())
                 .thenCompose(_ -> read(marks, roll))
-                .thenCompose(listed -> isHeld && listed.marksOf(roll.self()).contains(own)
-                        ? completedFuture(listed)
-                        : PrefixOwner.isClaimedBy(marks.bucket(), marks.clusterId())
-                                .thenCompose(isClaimed -> join(marks, roll, listed, own, isClaimed))
-                                .thenApply(_ -> listed))
-                .thenAccept(listed -> {
-                    if (!listed.canNodesBeAsked()) {
+                .thenCompose(found -> {
+                    attend(found, marks);
+                    if (isHeld && attendance.hasAbsentees()) {
+                        requireCompany(found, true);
+                    }
+                    return isHeld && found.own().containsAll(own)
+                            ? completedFuture(found)
+                            : PrefixOwner.isClaimedBy(marks.bucket(), marks.clusterId())
+                                    .thenCompose(isClaimed -> join(marks, found, own, isClaimed));
+                })
+                .thenAccept(found -> {
+                    if (!found.listed().canNodesBeAsked()) {
                         // No upload waits for it, and the next check tries again.
                         var _ = marks.noteFinalised();
                     }
                 });
     }
 
-    private CompletableFuture<NodeMarks.Listing> read(NodeMarks marks, ClusterRoll roll) {
-        return marks.list().thenCompose(listed -> {
-            Map<Integer, String> found = new HashMap<>(listed.fingerprints());
-            found.keySet().retainAll(roll.nodes());
-            found.put(roll.self(), marks.fingerprintOf(service.catalogSecret()));
-            fingerprints = found;
-            hasOddKey = !hasUsualKey(roll.self());
-            return marks.answerAllBut(marks.clusterId(), listed).thenApply(_ -> listed);
-        });
+    /** Until the prefix is held the checks come too fast to count against a node. */
+    private void attend(RunMarks found, NodeMarks marks) {
+        attendance = (isHeld ? attendance : Attendance.UNKNOWN)
+                .next(
+                        found,
+                        marks.fingerprintOf(service.catalogSecret()),
+                        service.settings().uploadMillis());
     }
 
-    private CompletableFuture<Void> join(
-            NodeMarks marks, ClusterRoll roll, NodeMarks.Listing listed, String own, boolean isClaimed) {
-        List<String> earlier = listed.marksOf(roll.self());
-        if (!isClaimed && !isHeld && roll.hasUploads()) {
-            return service.deleteWhatCanBe(marks.keysOf(earlier)).thenRun(() -> {
+    private static CompletableFuture<RunMarks> read(NodeMarks marks, ClusterRoll roll) {
+        return marks.list()
+                .thenCompose(listed ->
+                        marks.answerAllBut(marks.clusterId(), listed).thenApply(_ -> new RunMarks(listed, roll)));
+    }
+
+    private CompletableFuture<RunMarks> join(NodeMarks marks, RunMarks found, List<String> own, boolean isClaimed) {
+        List<String> earlier = found.own();
+        if (!isClaimed && !isHeld && found.roll().hasPlace()) {
+            return service.deleteWhatCanBe(marks.keysOf(earlier)).thenApply(_ -> {
                 throw PrefixOwner.misconfigured(
                         ("the cluster's messages are in another bucket or under another prefix, since this one lacks the key %s. "
                                         + "Give this node the settings that the cluster has had. Only if that place is lost for good, make an object with that key here")
                                 .formatted(PrefixOwner.keyOf(marks.clusterId())));
             });
         }
-        return (earlier.contains(own) ? WatchedFuture.<Void>completedFuture(null) : marks.put(own))
+        return WatchedFuture.allOf(own.stream()
+                        .filter(name -> !earlier.contains(name))
+                        .map(marks::put)
+                        .toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> service.deleteWhatCanBe(marks.keysOf(
-                        earlier.stream().filter(name -> !name.equals(own)).toList())))
-                .thenCompose(_ -> read(marks, roll))
+                        earlier.stream().filter(name -> !own.contains(name)).toList())))
+                .thenCompose(_ -> read(marks, found.roll()))
                 .thenCompose(now -> {
-                    requireCompany(now.fingerprints().keySet(), roll, isClaimed);
-                    return PrefixOwner.claim(marks.bucket(), marks.clusterId());
+                    if (!isHeld) {
+                        attend(now, marks);
+                        requireCompany(now, isClaimed);
+                    }
+                    return PrefixOwner.claim(marks.bucket(), marks.clusterId()).thenApply(_ -> now);
                 });
     }
 
-    private void requireCompany(Set<Integer> marked, ClusterRoll roll, boolean isClaimed) {
-        boolean hasCompany = marked.size() >= roll.marksToJoin()
+    private static void requireCompany(RunMarks found, boolean isClaimed) {
+        ClusterRoll roll = found.roll();
+        List<Integer> users = found.users();
+        boolean hasCompany = users.size() >= roll.marksToJoin()
                 && (isClaimed
-                        || roll.electors().stream().filter(marked::contains).count() >= roll.votesToFound());
-        if (!hasCompany && !isHeld) {
+                        || roll.electors().stream().filter(users::contains).count() >= roll.votesToFound());
+        if (!hasCompany) {
+            boolean needsAll =
+                    !isClaimed && roll.votesToFound() == roll.electors().size();
             throw new TooFewMarks(
-                    "only nodes %s use this bucket and prefix; give every node the same bucket.endpoint, bucket.name and bucket.prefix"
-                            .formatted(new TreeSet<>(marked)));
+                    "only nodes %s use this bucket and prefix; give every node the same bucket.endpoint, bucket.name and bucket.prefix%s"
+                            .formatted(users, needsAll ? ", and start any that is down, or declare it lost" : ""));
         }
     }
 }

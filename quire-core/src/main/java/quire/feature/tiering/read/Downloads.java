@@ -100,7 +100,9 @@ final class Downloads {
 
     private <T> void start(Job<T> job) {
         count(job, 1);
-        var _ = bucket.checked(bucket.bucket(), job.read())
+        // A node that has no bucket throws, and that must fail the job too.
+        var _ = WatchedFuture.completedFuture(job)
+                .thenCompose(_ -> bucket.checked(bucket.bucket(), job.read()))
                 .whenCompleteAsync(
                         (value, failure) -> {
                             count(job, -1);

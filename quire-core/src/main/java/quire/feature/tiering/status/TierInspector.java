@@ -20,6 +20,7 @@ import quire.model.Ticks;
 import quire.model.WatchedFuture;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
+import quire.model.metadata.Restoration;
 import quire.spi.JournalContext;
 import quire.spi.JournalPart;
 import quire.spi.NodeContext;
@@ -68,9 +69,9 @@ public final class TierInspector implements NodeService {
         recentTicks += 1 - recentTicks / AVERAGE_TICKS;
     }
 
-    /** Empty on a node without a bucket. Any thread may call it. */
+    /** Empty if neither the node nor, as far as it knows, its cluster has a bucket. Any thread may call it. */
     public CompletableFuture<Optional<TierStatus>> status() {
-        return bucket.isSet()
+        return bucket.isSet() || bucket.isMissing()
                 ? WatchedFuture.supplyAsync(() -> Optional.of(describe()), node.engine())
                 : completedFuture(Optional.empty());
     }
@@ -104,6 +105,9 @@ public final class TierInspector implements NodeService {
                 reader.heapBytes(),
                 Stream.of(bucket, this, reader, uploads, backups)
                         .flatMap(service -> service.warnings().stream())
+                        .toList(),
+                node.cluster().restoration().sources().stream()
+                        .map(Restoration.Source::prefix)
                         .toList());
     }
 
@@ -115,8 +119,9 @@ public final class TierInspector implements NodeService {
     }
 
     private boolean isBehind() {
-        return waitedMillis()
-                > Math.max(LEAST_OVERDUE_MILLIS, 2 * bucket.settings().uploadMillis());
+        return bucket.isSet()
+                && waitedMillis()
+                        > Math.max(LEAST_OVERDUE_MILLIS, 2 * bucket.settings().uploadMillis());
     }
 
     /** Nothing is evicted while the bucket fails, so what it already has makes no room. */

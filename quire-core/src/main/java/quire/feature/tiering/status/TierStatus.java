@@ -15,6 +15,7 @@ import quire.feature.tiering.bucket.BucketTraffic;
  * @param storedBytes in the objects that count, of which {@code liveBytes} are retained
  * @param evictedBytes retained, and only in the bucket
  * @param diskSecondsLeft how long its disk would take writes if the bucket took no more; null if it is given none
+ * @param restoredFrom the other prefixes under which the cluster may read messages; null from a node of an earlier release
  */
 public record TierStatus(
         int node,
@@ -33,4 +34,5 @@ public record TierStatus(
         long damagedReads,
         long failedReads,
         long readMemoryBytes,
-        List<String> warnings) {}
+        List<String> warnings,
+        @Nullable List<String> restoredFrom) {}

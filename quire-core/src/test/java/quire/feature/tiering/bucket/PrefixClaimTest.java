@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ import quire.model.metadata.ClusterState;
 import quire.model.metadata.Controllers;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
+import quire.model.metadata.Member;
 import quire.model.metadata.Restoration;
 import quire.spi.BucketHost;
 import quire.spi.BucketSettings;
@@ -30,12 +32,17 @@ class PrefixClaimTest {
 
     private final SimulatedBucket store = new SimulatedBucket(new SplittableRandom(1), Runnable::run);
     private final Map<Integer, BucketService> running = new TreeMap<>();
+    private final Map<Integer, ClusterRoll.Entry> runs = new TreeMap<>();
+    private long lastIncarnation;
+    private long uploadMillis = 1000;
     private boolean hasUploads;
 
     private BucketService start(int node, String prefix, int key) {
+        var self = new Member(node, ++lastIncarnation, 1);
+        runs.put(node, new ClusterRoll.Entry(OptionalLong.of(self.incarnation()), true));
         var host = new BucketHost(
                 store.under(prefix),
-                new BucketSettings(1000, 1000, 1 << 20, 1 << 10, 1 << 20),
+                new BucketSettings(1000, uploadMillis, 1 << 20, 1 << 10, 1 << 20),
                 Runnable::run,
                 new SplittableRandom(2),
                 () -> 0,
@@ -44,7 +51,7 @@ class PrefixClaimTest {
                 host,
                 () -> CLUSTER,
                 () -> Restoration.NONE,
-                () -> new ClusterRoll(node, NODES, NODES, 2, 2, hasUploads),
+                () -> new ClusterRoll(self, Map.copyOf(runs), NODES, 2, 2, hasUploads),
                 Runnable::run,
                 AmpleBudget.create());
         running.put(node, service);
@@ -105,7 +112,9 @@ class PrefixClaimTest {
                                         JournalKind.QUIET)))),
                 ClusterState.Observer.NONE);
 
-        assertThat(ClusterRoll.of(4, cluster, Stream.empty()).electors()).isEqualTo(NODES);
+        assertThat(ClusterRoll.of(Member.placeholder(4), cluster, Stream.empty())
+                        .electors())
+                .isEqualTo(NODES);
     }
 
     @Test
@@ -152,5 +161,82 @@ class PrefixClaimTest {
 
         start(2, "production/", 2);
         assertThat(running.values()).allMatch(node -> node.hasUsualKey(1) && !node.hasUsualKey(3));
+    }
+
+    @Test
+    void aSecondKeyOnHalfOfTheNodesIsNamed() {
+        startAll();
+        start(3, "production/", 2);
+        start(4, "production/", 2);
+
+        assertThat(running.get(1).warnings())
+                .singleElement()
+                .asString()
+                .contains("another bucket.key than nodes [3, 4]");
+        assertThat(running.get(4).warnings())
+                .singleElement()
+                .asString()
+                .contains("another bucket.key than nodes [1, 2]");
+
+        start(2, "production/", 2);
+        start(1, "production/", 2);
+        assertThat(running.values())
+                .allMatch(node -> node.mayWrite() && node.warnings().isEmpty());
+    }
+
+    @Test
+    void aNodeWithAnotherPeriodIsNamedAndGoesOnUploading() {
+        startAll();
+        uploadMillis = 2000;
+
+        BucketService odd = start(3, "production/", 1);
+
+        assertThat(odd.warnings())
+                .singleElement()
+                .asString()
+                .contains("another bucket.upload.seconds than nodes [1, 2]");
+        assertThat(odd.mayWrite()).isTrue();
+        assertThat(running.get(1).warnings()).isEmpty();
+    }
+
+    private void copyPrefix() {
+        Map.copyOf(store.objects())
+                .forEach((key, bytes) -> store.objects().put(key.replace("production/", "copy/"), bytes));
+    }
+
+    @Test
+    void aClusterMovesToACopyOfItsPrefixAndANodeThatIsLeftBehindWritesNothing() {
+        startAll();
+        hasUploads = true;
+        running.clear();
+        copyPrefix();
+
+        BucketService behind = start(3, "production/", 1);
+        start(1, "copy/", 1);
+        BucketService moved = start(2, "copy/", 1);
+
+        assertThat(behind.mayWrite()).isFalse();
+        assertThat(behind.isAstray()).isTrue();
+        assertThat(behind.warnings()).singleElement().asString().contains("only nodes [3] use this bucket and prefix");
+        assertThat(moved.mayWrite()).isTrue();
+        assertThat(moved.isSharedBy(1)).isTrue();
+        assertThat(moved.isSharedBy(3)).isFalse();
+        assertThat(running.get(1).warnings()).singleElement().asString().contains("nodes [3] run without");
+
+        start(3, "copy/", 1);
+        assertThat(running.values())
+                .allMatch(node -> node.isSharedBy(3) && node.warnings().isEmpty());
+    }
+
+    @Test
+    void nothingIsEvictedWhileHalfOfTheNodesUseACopy() {
+        startAll();
+        copyPrefix();
+
+        startAll();
+        IntStream.rangeClosed(4, 6).forEach(node -> start(node, "copy/", 1));
+
+        running.forEach((id, node) -> assertThat(node.isSharedBy(id)).isFalse());
+        assertThat(running.get(4).warnings()).singleElement().asString().contains("nodes [1, 2, 3] run without");
     }
 }

@@ -1,0 +1,73 @@
+package quire.feature.tiering.bucket;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import quire.model.metadata.Member;
+
+/**
+ * The marks by which each run of a node shows that it uses a prefix. A node's settings change only with a restart, and its other
+ * {@linkplain NodeMarks marks} outlast that, and are copied along when the cluster moves to another bucket.
+ *
+ * <pre>
+ * nodes/CLUSTER/run-ID-INCARNATION-MILLIS   this run has this bucket and prefix, and that bucket.upload.seconds
+ * </pre>
+ */
+record RunMarks(NodeMarks.Listing listed, ClusterRoll roll) {
+    static String nameOf(Member run, long uploadMillis) {
+        return startOf(run.node(), run.incarnation()) + uploadMillis;
+    }
+
+    private static String startOf(int node, long incarnation) {
+        return startOf(node) + HexFormat.of().toHexDigits(incarnation) + "-";
+    }
+
+    private static String startOf(int node) {
+        return "run-" + node + "-";
+    }
+
+    /** All of this node's marks, of both kinds and of any run. */
+    List<String> own() {
+        int self = roll.self().node();
+        return Stream.concat(listed.marksOf(self).stream(), startingWith(startOf(self)))
+                .toList();
+    }
+
+    /** A listing that leaves out this run's own mark says nothing against the others. */
+    boolean showsThisRun() {
+        return startingWith(startOf(roll.self().node(), roll.self().incarnation()))
+                .findAny()
+                .isPresent();
+    }
+
+    /** This node, and the others whose latest runs have this prefix, as far as their releases show that. */
+    List<Integer> users() {
+        Map<Integer, String> periods = periods();
+        Map<Integer, String> marked = listed.fingerprints();
+        Stream<Integer> others = roll.nodes().entrySet().stream()
+                .filter(node ->
+                        (node.getValue().incarnation().isPresent() ? periods : marked).containsKey(node.getKey()))
+                .map(Map.Entry::getKey);
+        return Stream.concat(Stream.of(roll.self().node()), others)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Those of the nodes' latest runs, by node. */
+    Map<Integer, String> periods() {
+        Map<Integer, String> periods = new TreeMap<>();
+        roll.nodes()
+                .forEach((id, node) -> node.incarnation().ifPresent(incarnation -> {
+                    String start = startOf(id, incarnation);
+                    startingWith(start).forEach(name -> periods.put(id, name.substring(start.length())));
+                }));
+        return periods;
+    }
+
+    private Stream<String> startingWith(String start) {
+        return listed.names().stream().filter(name -> name.startsWith(start));
+    }
+}
