@@ -5,13 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 import quire.feature.compaction.Cleanings;
 import quire.feature.producers.Producers;
 import quire.feature.retention.LimitCheck.Due;
 import quire.feature.retention.TrimMessage.ListedPiece;
 import quire.feature.retention.TrimMessage.TrimQuery;
-import quire.feature.tiering.backup.BackupPart;
 import quire.model.Network;
 import quire.model.PieceIds;
 import quire.model.entry.Payload;
@@ -92,13 +91,13 @@ final class HistoryTrimBatch {
     }
 
     /** Tells the earlier pieces' journals of the committed trims that they haven't confirmed. */
-    void free(Partition open, @Nullable BackupPart backups) {
+    void free(Partition open, Predicate<SealedPiece> mayFree) {
         for (SealedPiece row : unfreedPieces(journal.replica().state(), open)) {
             if (row.isCopy() && !row.isEmpty()) {
                 // The start may have moved into it while it was written, and then it is listed at its whole size.
                 ask(open, row, row.startOffset(), RetentionLimits.NONE);
             }
-            if (backups == null || backups.mayFree(open, row)) {
+            if (mayFree.test(row)) {
                 unfreed.computeIfAbsent(row.journal(), _ -> new ArrayList<>())
                         .add(new ListedPiece(PieceIds.partitionOf(open.id()), row));
             }

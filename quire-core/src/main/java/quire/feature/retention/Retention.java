@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import quire.feature.producers.ProducerArchives;
 import quire.feature.retention.LimitCheck.Due;
 import quire.feature.tiering.backup.BackupPart;
+import quire.feature.tiering.bucket.BucketService;
 import quire.model.JournalMessage;
 import quire.model.Network;
 import quire.model.OffsetRange;
@@ -19,6 +20,7 @@ import quire.model.PieceIds;
 import quire.model.WatchedFuture;
 import quire.model.entry.Entry;
 import quire.model.entry.Payload;
+import quire.model.entry.SealedPiece;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.Member;
 import quire.model.metadata.Topic;
@@ -179,7 +181,7 @@ public final class Retention implements JournalPart {
                 }
                 continue;
             }
-            earlier.free(partition, node.part(journal.id(), BackupPart.class));
+            earlier.free(partition, row -> mayFree(partition, row));
             if (schedule.trimDueMillis(partition) <= now
                     && letters.limitsToTrimBy(partition, topic) instanceof RetentionLimits limits) {
                 if (partition.piece().oldestRetained() == null) {
@@ -208,6 +210,13 @@ public final class Retention implements JournalPart {
         } else {
             commitEarlyTrims(log);
         }
+    }
+
+    private boolean mayFree(Partition open, SealedPiece row) {
+        return node.part(journal.id(), BackupPart.class) instanceof BackupPart backups
+                ? backups.mayFree(open, row)
+                : BackupPart.needsNoBackupToFree(journal.id(), open, row)
+                        || !node.service(BucketService.class).isMissing();
     }
 
     /** Nobody asked for a forgotten topic to be deleted, so it is set aside first. It stays due until then. */

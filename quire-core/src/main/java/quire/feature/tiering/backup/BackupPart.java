@@ -142,11 +142,16 @@ public final class BackupPart implements JournalPart {
      * until the copy is in a backup, unless one backup has both.
      */
     public boolean mayFree(PieceView open, SealedPiece row) {
+        return needsNoBackupToFree(journal.id(), open, row)
+                || (ofJournal != null && ofJournal.hasSavedWithout(open, row));
+    }
+
+    /** The part of {@link #mayFree} that also holds for a leader which makes no backups, in a cluster that has some. */
+    public static boolean needsNoBackupToFree(int journal, PieceView open, SealedPiece row) {
         List<SealedPiece> copies = open.piece().copies();
         return copies.isEmpty()
-                || (row.journal() == journal.id() && copies.stream().allMatch(copy -> copy.journal() == journal.id()))
-                || row.startOffset() <= open.firstRetainedOffset()
-                || (ofJournal != null && ofJournal.hasSavedWithout(open, row));
+                || (row.journal() == journal && copies.stream().allMatch(copy -> copy.journal() == journal))
+                || row.startOffset() <= open.firstRetainedOffset();
     }
 
     /** Whether no cleaning of the partition should begin, since its backup would then never be finished. */
