@@ -65,11 +65,6 @@ record Attendance(
         return new Attendance(present, 2 * present.size() > roll.nodes().size(), missed, keys, found);
     }
 
-    /** Whether any running node has long been without this prefix. */
-    boolean hasAbsentees() {
-        return !absentees(missedChecks).isEmpty();
-    }
-
     /** Whether no other bucket.key is on more nodes than that node's. */
     boolean hasUsualKey(int node) {
         return fingerprints.containsKey(node) && !hasRival(fingerprints, node, 1);

@@ -157,7 +157,7 @@ final class PrefixClaim {
                 .thenCompose(_ -> read(marks, roll))
                 .thenCompose(found -> {
                     attend(found, marks);
-                    if (isHeld && attendance.hasAbsentees()) {
+                    if (isHeld && found.showsThisRun()) {
                         requireCompany(found, true);
                     }
                     return isHeld && found.own().containsAll(own)
@@ -203,7 +203,7 @@ final class PrefixClaim {
                         .map(marks::put)
                         .toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> service.deleteWhatCanBe(marks.keysOf(
-                        earlier.stream().filter(name -> !own.contains(name)).toList())))
+                        earlier.stream().filter(name -> !own.contains(name) && !found.isOfRegisteredRun(name)).toList())))
                 .thenCompose(_ -> read(marks, found.roll()))
                 .thenCompose(now -> {
                     if (!isHeld) {

@@ -35,6 +35,13 @@ record RunMarks(NodeMarks.Listing listed, ClusterRoll roll) {
                 .toList();
     }
 
+    /** The mark of this node's last run must stay while the metadata names that, or nodes that restart together would each seem alone. */
+    boolean isOfRegisteredRun(String name) {
+        int self = roll.self().node();
+        return roll.nodes().get(self) instanceof ClusterRoll.Entry entry
+                && entry.incarnation().stream().anyMatch(run -> name.startsWith(startOf(self, run)));
+    }
+
     /** A listing that leaves out this run's own mark says nothing against the others. */
     boolean showsThisRun() {
         return startingWith(startOf(roll.self().node(), roll.self().incarnation()))
