@@ -19,7 +19,7 @@ any that uses another prefix. Whether a node shares the place is decided by the 
 **Wrong guesses.**
 
 - A node that saw no other's mark gave its claim up. `EvictionTest` has a bucket whose listings leave keys out, and a sound node stopped. Now a listing counts against others only if it shows the node's own mark.
-- A node deleted its last run's mark as it started. Nodes that restarted together then each seemed alone until they had registered, so leaders began without a claim, and `BackupAgeTest` failed. That mark now stays until the next start.
+- A node deleted its last run's mark as it started. Nodes that restarted together then each seemed alone until they had registered, so that mark now stays until the next start. This was blamed for a failure of `BackupAgeTest`, wrongly: [that was a pass which was always cut off](../bugs/bucket/an-overdue-pass-waited-for-the-next-period.md).
 - Marks of runs were expected to expose any copy. A copy that is made while the cluster runs holds the present runs' marks, so the first node that is restarted on it believes that all share it. The others warn, and evict nothing. The page says to stop the cluster first.
 
 **Not done.** At version 3 a node could have reported an existing fault in order to be demoted, but the operator would have been told of a bad disk or door. Demotion wasn't exempted from the limit of a third of the nodes, since the rest must carry the load.

@@ -202,8 +202,9 @@ final class PrefixClaim {
                         .filter(name -> !earlier.contains(name))
                         .map(marks::put)
                         .toArray(CompletableFuture<?>[]::new))
-                .thenCompose(_ -> service.deleteWhatCanBe(marks.keysOf(
-                        earlier.stream().filter(name -> !own.contains(name) && !found.isOfRegisteredRun(name)).toList())))
+                .thenCompose(_ -> service.deleteWhatCanBe(marks.keysOf(earlier.stream()
+                        .filter(name -> !own.contains(name) && !found.isOfRegisteredRun(name))
+                        .toList())))
                 .thenCompose(_ -> read(marks, found.roll()))
                 .thenCompose(now -> {
                     if (!isHeld) {

@@ -45,7 +45,8 @@ final class MapUpkeep {
         this.passes = new Job(term, damage, term.service.passes);
         this.marks = term.tiers().marks();
         this.recentSinceMillis = term.startOfPeriod(term.times.uploadMillis());
-        // The last leader may have been cut off in the pass that is due, and so may the next one, at the same point of a period.
+        // The last leader may have been cut off in the pass that is due, and so may the next one, at the same point of
+        // a period.
         long pauseMillis = term.times.passPauseMillis();
         this.lastPassMillis = term.startOfPeriod(pauseMillis) - (isThoroughPassDue() ? pauseMillis : 0);
         this.isMapSuspect = new LostStarts(term).arePossible();
