@@ -63,9 +63,12 @@ record LostStarts(LeaderTerm term) {
                 .thenApply(_ -> isGone.get());
     }
 
-    /** @param chains what the bucket has of each piece, up to its local start */
-    CompletableFuture<Void> giveUpAllBefore(Map<PieceKey, List<Extent>> chains) {
-        return WatchedFuture.supplyAsync(() -> trimsTo(chains), term.bucket.worker())
+    /**
+     * @param chains what the bucket has of each piece, up to its local start
+     * @param unchained the local starts of those of which it has nothing
+     */
+    CompletableFuture<Void> giveUpAllBefore(Map<PieceKey, List<Extent>> chains, Map<PieceKey, Long> unchained) {
+        return WatchedFuture.supplyAsync(() -> trimsTo(chains, unchained), term.bucket.worker())
                 .thenCompose(trims -> term.forEach(
                         trims.stream()
                                 .gather(Gatherers.windowFixed(PIECES_AT_ONCE))
@@ -74,7 +77,7 @@ record LostStarts(LeaderTerm term) {
     }
 
     /** Blocks on the disk. */
-    private List<Payload.Trim> trimsTo(Map<PieceKey, List<Extent>> chains) {
+    private List<Payload.Trim> trimsTo(Map<PieceKey, List<Extent>> chains, Map<PieceKey, Long> unchained) {
         List<Payload.Trim> trims = new ArrayList<>();
         for (Partition piece : term.state.partitions()) {
             if (chains.get(PieceKey.of(piece)) instanceof List<Extent> chain) {
@@ -87,9 +90,9 @@ record LostStarts(LeaderTerm term) {
                             first.firstMillis(),
                             first.firstEpoch()));
                 }
-            } else if (piece.hasEvicted()) {
+            } else if (unchained.get(PieceKey.of(piece)) instanceof Long localStart) {
                 try {
-                    trims.add(TrimPoint.at(term.journal.replica(), piece.id(), piece.localStart())
+                    trims.add(TrimPoint.at(term.journal.replica(), piece.id(), localStart)
                             .locate(term.journal.replica()));
                 } catch (IOException damaged) {
                     throw new UncheckedIOException(damaged);

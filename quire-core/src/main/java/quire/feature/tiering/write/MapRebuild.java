@@ -48,6 +48,10 @@ final class MapRebuild {
     private final LeaderTerm term;
     private final Map<PieceKey, List<Extent>> found = new TreeMap<>();
     private final Map<PieceKey, List<Extent>> chains = new TreeMap<>();
+
+    /** The local start of each piece for which no chain was found, as it was then. */
+    private final Map<PieceKey, Long> unchained = new TreeMap<>();
+
     private final Set<ObjectName> listed = new HashSet<>();
     private final BucketDamage damage;
     private final RivalExtents rivals;
@@ -97,7 +101,7 @@ final class MapRebuild {
                         gaps -> {
                             boolean isSure = gaps.count() == 0 || mayHaveGaps();
                             if (isSure && gaps.count() > 0 && lostStarts.arePossible()) {
-                                return lostStarts.giveUpAllBefore(chains).thenComposeAsync(_ -> commit(), term.engine);
+                                return lostStarts.giveUpAllBefore(chains, unchained).thenComposeAsync(_ -> commit(), term.engine);
                             }
                             CompletableFuture<Void> made =
                                     isSure && gaps.count() < oldGaps ? commit() : completedFuture(null);
@@ -128,6 +132,7 @@ final class MapRebuild {
 
     private MapGaps chainAll() {
         chains.clear();
+        unchained.clear();
         unfoundOffsets = 0;
         term.state.partitions().stream().filter(Partition::hasEvicted).forEach(this::chain);
         var gaps = new MapGaps(term);
@@ -198,7 +203,9 @@ final class MapRebuild {
                 link = byEnd.get(link.extent().span().baseOffset())) {
             chain.add(link.extent());
         }
-        if (!chain.isEmpty()) {
+        if (chain.isEmpty()) {
+            unchained.put(PieceKey.of(piece), localStart);
+        } else {
             chains.put(PieceKey.of(piece), chain.reversed());
         }
     }
