@@ -28,6 +28,9 @@ final class UnexplainedStarts {
     /** By topic number, the journals that have dropped their last piece of it since the stated time. */
     private final Map<Long, Set<Integer>> dropped = new ConcurrentHashMap<>();
 
+    /** For each partition whose latest piece is sealed, the journals in which the manifests show its pieces. */
+    private final Map<Long, Set<Integer>> knownHolders = new ConcurrentHashMap<>();
+
     private volatile boolean lacksManifests;
 
     UnexplainedStarts(RestoredPartitions partitions) {
@@ -53,6 +56,11 @@ final class UnexplainedStarts {
     /** @param isNew whether the partition was first written after its journal's baseline */
     void onCompared(SavedPiece saved, Latest latest, boolean isInBaseline, boolean isNew) {
         long id = PieceIds.partitionOf(saved.id());
+        if (latest.piece().sealed()) {
+            Set<Integer> holders = knownHolders.computeIfAbsent(id, _ -> ConcurrentHashMap.newKeySet());
+            holders.add(saved.extent().journal());
+            saved.piece().history().forEach(row -> holders.add(row.journal()));
+        }
         if (PieceIds.isCopy(saved.id()) || !(isInBaseline || isNew)) {
             return;
         }
@@ -80,7 +88,7 @@ final class UnexplainedStarts {
             }
             if (latest.piece().sealed()
                     && latest.leastBytes() < kept.bytes()
-                    && (lacksManifests || !droppers.isEmpty())) {
+                    && (lacksManifests || !knownHolders.getOrDefault(id, Set.of()).containsAll(droppers))) {
                 // Its successor may have come and gone.
                 return true;
             }
