@@ -28,8 +28,9 @@ Every acknowledged message from before the stated time must be read back, unless
 | With the second | 300 | 7 |
 
 **A wrong guess** was that a partition's highest piece in the chosen manifests is its latest. A later one may have been dropped by then, and only earlier manifests show it.
+Another was that any piece which a journal has dropped may be a sealed piece's unseen successor. Seed 113 of `RestorePlanTest` then named a sound table, so a drop counts only in a journal where no manifest shows the partition.
 
 ## What isn't proved
 
 A manifest lists removals by topic, and a partition that was never written has no piece. So a partition could vanish unnamed if it was first written, moved, and cleaned or deleted, all between two manifests of its first journal that are left,
-its new journal's later manifests are lost, and the first journal holds another partition of that topic. No seed has shown it. Closing it would take a new field in the manifest.
+its new journal's later manifests are lost, and the first journal holds another partition of that topic. So could the last piece of one that moved back to a journal which had held it before. No seed has shown it. Closing it would take a new field in the manifest.

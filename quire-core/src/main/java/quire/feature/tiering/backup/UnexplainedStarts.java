@@ -88,7 +88,8 @@ final class UnexplainedStarts {
             }
             if (latest.piece().sealed()
                     && latest.leastBytes() < kept.bytes()
-                    && (lacksManifests || !knownHolders.getOrDefault(id, Set.of()).containsAll(droppers))) {
+                    && (lacksManifests
+                            || !knownHolders.getOrDefault(id, Set.of()).containsAll(droppers))) {
                 // Its successor may have come and gone.
                 return true;
             }

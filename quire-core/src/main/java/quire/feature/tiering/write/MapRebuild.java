@@ -101,7 +101,9 @@ final class MapRebuild {
                         gaps -> {
                             boolean isSure = gaps.count() == 0 || mayHaveGaps();
                             if (isSure && gaps.count() > 0 && lostStarts.arePossible()) {
-                                return lostStarts.giveUpAllBefore(chains, unchained).thenComposeAsync(_ -> commit(), term.engine);
+                                return lostStarts
+                                        .giveUpAllBefore(chains, unchained)
+                                        .thenComposeAsync(_ -> commit(), term.engine);
                             }
                             CompletableFuture<Void> made =
                                     isSure && gaps.count() < oldGaps ? commit() : completedFuture(null);
