@@ -36,3 +36,5 @@ Without the writes, or without the turns, none did.
 A journal's turn, of up to 2 s, came before its wait for running jobs, of up to 1.9 s. Its locks are saved only after both, but a stopping node waits 3 s in all. So the last two journals of ten failed over as after a crash.
 
 A longer wait would bring a stop too near its limit of 10 s. Waiting for jobs *during* the turn is the thing to try next.
+
+Since 0.5.0, [a stop saves its locks first](no-timer-saves-a-lock.md), so a turn that comes late can't lose one. `LocksAtPlannedStepsTest` guards that.

@@ -32,6 +32,7 @@ A dead letter that was on its way at the seal was written again by the next piec
 
 **Left.** If the controller takes over 1.5 s to commit a move that the leader has vouched for, or the target's leader changes in that moment, new locks may be out. Their jobs are hidden, and run twice in turn.
 A leader whose replica is being moved doesn't decline. Until an upgrade is finalised, the controller isn't told, so a hot partition with long jobs may stay in its quiet journal, and its deliveries stop for 1.9 s each minute.
+The first two were [fixed in 0.5.0](balancing-still-took-locks.md).
 
 **Cost.** Queues with long jobs aren't spread over nodes. A job whose worker dies during a restart comes only when its lock would have ended.
 

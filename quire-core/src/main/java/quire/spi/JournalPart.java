@@ -81,7 +81,10 @@ public interface JournalPart {
         return WatchedFuture.completedFuture(true);
     }
 
-    /** The same, before a planned handover of the whole journal. */
+    /**
+     * The same, before a planned handover of the whole journal. False puts off even a forced one, which is then asked for again, so
+     * that a part can first append what the successor needs.
+     */
     default CompletableFuture<Boolean> beforeHandover(Leaving how) {
         return WatchedFuture.completedFuture(true);
     }

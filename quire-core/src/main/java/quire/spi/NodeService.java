@@ -36,6 +36,17 @@ public interface NodeService extends ClusterState.Observer {
         return null;
     }
 
+    /**
+     * A clean stop has begun. This is the time to append whatever successors need, since the process ends within seconds, whether or not
+     * its journals have been handed over. It may be called again.
+     */
+    default void onStopping() {}
+
+    /** Whether what {@link #onStopping} appended is safe. */
+    default boolean isReadyToExit() {
+        return true;
+    }
+
     /** Why the node shouldn't count as ready yet, for its status. */
     default List<String> reasonsNotReady() {
         return List.of();

@@ -71,8 +71,8 @@ public final class Node implements NodeView {
     /** Clients that are busy with this node's journals need a moment to be told the new leaders. */
     private static final Duration FAREWELL = Duration.ofMillis(300);
 
-    /** From the beginning of a stop. */
-    private static final Duration LAST_SQS_ANSWER = Duration.ofSeconds(5);
+    /** From the beginning of a stop: for what was appended then to commit, and for SQS's requests to be answered. */
+    private static final Duration LAST_COMMIT = Duration.ofSeconds(5);
 
     private static final Duration LAST_USAGE = Duration.ofMillis(700);
 
@@ -214,6 +214,11 @@ public final class Node implements NodeView {
     public void stop() {
         long beganNanos = System.nanoTime();
         kafka.beginStop();
+        // First, so that workers' locks are saved however long the rest takes.
+        var _ = host.ask(engine -> {
+            engine.prepareStop();
+            return true;
+        });
         // Here too, since no journal may be left at the end if the whole cluster is stopping.
         billing.save(LAST_USAGE);
         await(JOURNAL_HANDOVER, engine -> {
@@ -225,9 +230,10 @@ public final class Node implements NodeView {
             voter.quorum().handOver();
             await(CONTROLLER_HANDOVER, engine -> engine.controllerId() != config.id());
         }
+        await(LAST_COMMIT.minusNanos(System.nanoTime() - beganNanos), Engine::isReadyToExit);
         await(FAREWELL, _ -> kafka.stats().connections() == 0);
         stallWatch.close();
-        finishSqsRequests(LAST_SQS_ANSWER.minusNanos(System.nanoTime() - beganNanos));
+        finishSqsRequests(LAST_COMMIT.minusNanos(System.nanoTime() - beganNanos));
         kafka.close();
         await(FAREWELL, engine -> engine.service(SqsService.class).isIdle());
         omissionFiles.close();

@@ -115,8 +115,19 @@ public final class Engine implements Broker {
         node.catchUpBudget.setRate(bytesPerSecond);
     }
 
+    /** The first step of a clean stop: appends what only this node knows, such as workers' locks. It waits for nothing. */
+    public void prepareStop() {
+        node.services.onStopping();
+    }
+
+    /** Whether that is committed, in the journals that it still leads. */
+    public boolean isReadyToExit() {
+        return node.services.areReadyToExit();
+    }
+
     /** Starts passing on this node's journals, ahead of a clean stop. */
     public void beginStop() {
+        prepareStop();
         node.heartbeat.announceStop();
     }
 

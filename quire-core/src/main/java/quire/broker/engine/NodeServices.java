@@ -103,6 +103,14 @@ final class NodeServices implements Inbox, ClusterState.Observer {
         all.forEach(NodeService::onMetadata);
     }
 
+    void onStopping() {
+        all.forEach(NodeService::onStopping);
+    }
+
+    boolean areReadyToExit() {
+        return all.stream().allMatch(NodeService::isReadyToExit);
+    }
+
     Stream<String> reasonsNotReady() {
         return all.stream().flatMap(service -> service.reasonsNotReady().stream());
     }

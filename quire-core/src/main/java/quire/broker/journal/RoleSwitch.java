@@ -218,11 +218,11 @@ public final class RoleSwitch {
         }
     }
 
-    /** Whether it is neither standing in for another node nor about to lose its replica. Only balancing asks such a leader to yield. */
+    /** Whether it is neither standing in for another node nor losing its replica because it is out of service. It may decline to yield. */
     private boolean isRightfulLeader(JournalRow row) {
         int self = journal.self().node();
         return row.isLedBy(journal.self())
-                && row.leaving() != self
+                && (row.leaving() != self || journal.topology().takesWork(self))
                 && (wasRightfulLeader || row.preferredLeader() == self);
     }
 

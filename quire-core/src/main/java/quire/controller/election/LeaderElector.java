@@ -17,6 +17,7 @@ import quire.model.metadata.JournalRequest.ProposeInSync;
 import quire.model.metadata.JournalRequest.ReportFork;
 import quire.model.metadata.JournalRequest.ReportLog;
 import quire.model.metadata.JournalRequest.Resign;
+import quire.model.metadata.JournalRequest.TakeBack;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeCondition;
@@ -57,6 +58,8 @@ public final class LeaderElector {
                                 : row.withInSync(row.inSync()));
             case Resign resign
             when row.isLedBy(from) && resign.epoch() == row.epoch() -> resign(from, resign, row, pending);
+            case TakeBack takeBack
+            when row.isLedBy(from) && takeBack.epoch() == row.epoch() -> pending.put(row.withLeader(row.leader()));
             case ReportLog report
             when !row.hasLeader() && report.epoch() == row.epoch() -> logComparison.record(from, report);
             // A leader of an earlier epoch can be contradicted without anything being lost.

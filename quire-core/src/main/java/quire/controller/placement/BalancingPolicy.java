@@ -3,6 +3,7 @@ package quire.controller.placement;
 import java.util.Set;
 import quire.controller.commit.PendingCommit;
 import quire.controller.election.LeadershipLoad;
+import quire.model.metadata.JournalRow;
 import quire.model.metadata.Topology;
 import quire.protocol.NodeReport;
 
@@ -20,6 +21,9 @@ public interface BalancingPolicy extends LeadershipLoad {
 
     /** Those that lead more than their share in pinned partitions alone, as last measured. */
     Set<Integer> nodesCrowdedByPins();
+
+    /** Whether its leader has lately declined to hand it over, since workers would have lost their locks. */
+    boolean hasDeclinedHandover(JournalRow journal);
 
     /** Whether the node's commits keep pace with its peers' just now, so that it can take another journal. */
     boolean keepsUpAsLeader(int node);

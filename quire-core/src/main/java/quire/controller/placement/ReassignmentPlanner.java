@@ -25,7 +25,12 @@ public final class ReassignmentPlanner {
         this.pool = pool;
         this.policy = policy;
         this.restorer = new PreferredLeaderRestorer(detector, policy::weightOf, policy::keepsUpAsLeader);
-        this.mover = new ReplicaMover(detector, pool, space, policy::weightOf, policy::isPinned);
+        this.mover = new ReplicaMover(
+                detector,
+                pool,
+                space,
+                policy::weightOf,
+                row -> policy.isPinned(row) || policy.hasDeclinedHandover(row));
         this.elective = new ElectiveHandovers(policy::isPinned);
     }
 
@@ -45,6 +50,11 @@ public final class ReassignmentPlanner {
         policy.measure(pending.topology());
         pool.noteCrowded(policy.nodesCrowdedByPins());
         elective.callOffPinned(pending, mover);
+        for (JournalRow row : pending.journals()) {
+            if (row.hasLeader() && row.leaving() == row.leader() && policy.hasDeclinedHandover(row)) {
+                mover.callOffUnlessNeeded(row, pending);
+            }
+        }
         List<JournalRow> before = List.copyOf(pending.journals());
         List<Yield> yields = new ArrayList<>(mover.advance(pending));
         // A share of nothing is not a number, and a node measured so would never again be found short of its own.

@@ -188,6 +188,11 @@ public final class MovePolicy implements BalancingPolicy {
     }
 
     @Override
+    public boolean hasDeclinedHandover(JournalRow journal) {
+        return mover.stays().hasJournal(journal);
+    }
+
+    @Override
     public boolean staysSlow(int node) {
         return health.hasLongHadSlowDisk(node, state.topology());
     }

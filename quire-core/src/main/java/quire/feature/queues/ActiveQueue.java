@@ -94,7 +94,10 @@ final class ActiveQueue {
         verdicts.forget(worker);
         line.remove(worker);
         worker.queues.remove(route.partitionId());
-        deliveries.releaseAllOf(worker, worker.isClosing, led.nowMillis());
+        // A node that stops hangs up on workers that are still at their jobs.
+        if (worker.isClosing || !led.node.isStopping) {
+            deliveries.releaseAllOf(worker, worker.isClosing, led.nowMillis());
+        }
         stir();
     }
 
@@ -147,6 +150,7 @@ final class ActiveQueue {
         PieceView piece = refresh();
         if (piece == null
                 || (deliveries.readyCount() == 0 && deliveries.nextOffset() >= visibleEnd(piece))
+                || led.node.isStopping
                 || led.drains.holds(piece.id())) {
             return null;
         }
@@ -348,6 +352,11 @@ final class ActiveQueue {
         return deliveries.lockedCount() == 0 && writer.isIdle();
     }
 
+    /** Whether a {@linkplain Drains drain} can hold up anything of it. */
+    boolean heedsDrains() {
+        return sqs == null || committed.hasDying();
+    }
+
     boolean isBurying() {
         return deadLetters != null && deadLetters.isBurying();
     }
@@ -389,6 +398,15 @@ final class ActiveQueue {
     void saveLocks() {
         deliveries.saveLocks(led.nowMillis());
         writer.writeNow();
+    }
+
+    /** After {@link #saveLocks}: whether the log was closed, so that they are yet to be appended. */
+    boolean hasUnwrittenLocks() {
+        return deliveries.lockedCount() > 0 && deliveries.hasChanged();
+    }
+
+    boolean hasUncommittedLocks() {
+        return deliveries.lockedCount() > 0 && !writer.isIdle();
     }
 
     /** Goes on with the workers of the same queue in the partition's previous piece, which has saved its locks. */

@@ -11,7 +11,7 @@ import quire.model.WatchedFuture;
 /**
  * Stops new deliveries before a partition or its journal goes to another node, and waits for the locks that are out. Locks can't go
  * along, since the Java client drops its acknowledgements when a leader changes. So if they outlast the wait, a change that is only
- * for balance is declined.
+ * for balance is declined. Once the change has been agreed to, deliveries wait until it has come, or has been taken back.
  */
 final class Drains {
     /** In place of a piece's id. */
@@ -20,7 +20,7 @@ final class Drains {
     /** A second for the job, half of one for a fetch that the acknowledgement waits behind, and some slack. */
     private static final long PATIENCE_MILLIS = 1900;
 
-    /** How long deliveries then wait for a change that may never come. */
+    /** How long a change then has, before the leader tries to take it back. */
     private static final long LINGER_MILLIS = 1500;
 
     /** After declining, it stops no deliveries for balance for so long, however often a controller asks. */
@@ -34,12 +34,15 @@ final class Drains {
     }
 
     private final LongPredicate isQuiet;
+    private final LongPredicate tryTakeBack;
     private final LongConsumer resume;
     private final Map<Long, Drain> underWay = new LinkedHashMap<>();
     private final Map<Long, Long> restsUntilMillis = new HashMap<>(0);
 
-    Drains(LongPredicate isQuiet, LongConsumer resume) {
+    /** @param tryTakeBack is asked at each tick, until it gives true, whether deliveries may go on though the change hasn't come */
+    Drains(LongPredicate isQuiet, LongPredicate tryTakeBack, LongConsumer resume) {
         this.isQuiet = isQuiet;
+        this.tryTakeBack = tryTakeBack;
         this.resume = resume;
     }
 
@@ -47,10 +50,14 @@ final class Drains {
     CompletableFuture<Boolean> force(long pieceId, long nowMillis) {
         Drain drain = begin(pieceId, nowMillis);
         drain.isOptional = false;
+        if (pieceId == WHOLE_JOURNAL && drain.isDrained.isDone()) {
+            // On slow disks a handover takes several tries, and a new epoch would only begin them again.
+            drain.untilMillis = nowMillis + LINGER_MILLIS;
+        }
         return drain.isDrained.thenApply(_ -> true);
     }
 
-    /** Gives true if no lock is out, and none will be until the change has had its time. */
+    /** Gives true if no lock is out, and none will be until the change has come or has been taken back. */
     CompletableFuture<Boolean> attempt(long pieceId, long nowMillis) {
         if (underWay.get(pieceId) instanceof Drain known && known.isDrained.isDone()) {
             // Only once, so that a change which the controller always refuses can't stop a queue for good.
@@ -80,6 +87,15 @@ final class Drains {
         return !underWay.isEmpty() && (underWay.containsKey(pieceId) || underWay.containsKey(WHOLE_JOURNAL));
     }
 
+    /** Deliveries go on where a change was agreed to that can no longer come. */
+    void endIfDrained(LongPredicate isOff) {
+        new LinkedHashMap<>(underWay).forEach((pieceId, drain) -> {
+            if (drain.isDrained.isDone() && isOff.test(pieceId)) {
+                end(pieceId);
+            }
+        });
+    }
+
     void tick(long nowMillis) {
         if (!restsUntilMillis.isEmpty()) {
             restsUntilMillis.values().removeIf(until -> until <= nowMillis);
@@ -92,7 +108,7 @@ final class Drains {
     private void review(long pieceId, Drain drain, long nowMillis) {
         boolean isOverdue = nowMillis >= drain.untilMillis;
         if (drain.isDrained.isDone()) {
-            if (isOverdue) {
+            if (isOverdue && tryTakeBack.test(pieceId)) {
                 end(pieceId);
             }
             return;

@@ -128,12 +128,15 @@ final class JournalQueues implements JournalPart {
         if (!(led instanceof LedQueues leaving)) {
             return WatchedFuture.completedFuture(true);
         }
-        return drain(leaving, Drains.WHOLE_JOURNAL, how).thenApply(mayGo -> {
-            if (mayGo) {
-                leaving.saveLocks();
-            }
-            return mayGo;
-        });
+        boolean isForced = how == Leaving.FORCED
+                || (journal.row().leaving() == journal.self().node() && node.context.isShortOfSpace());
+        return drain(leaving, Drains.WHOLE_JOURNAL, isForced ? Leaving.FORCED : how)
+                .thenApply(mayGo -> {
+                    if (mayGo) {
+                        leaving.saveLocks();
+                    }
+                    return mayGo && !leaving.hasUnwrittenLocks();
+                });
     }
 
     private CompletableFuture<Boolean> drain(LedQueues queues, long pieceId, Leaving how) {

@@ -20,9 +20,11 @@ import quire.feature.queues.state.Queues;
 import quire.model.PieceIds;
 import quire.model.entry.Payload;
 import quire.model.entry.SealedPiece;
+import quire.model.metadata.JournalRequest;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
+import quire.protocol.ControlMessage;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
 import quire.spi.PieceView;
@@ -31,11 +33,11 @@ import quire.spi.PieceView;
 final class LedQueues {
     final QueueNode node;
     final QueueBudget budget;
-    final Drains drains = new Drains(this::hasNoLocks, this::stirQueuesOf);
+    final Drains drains = new Drains(this::hasNoLocks, this::tryTakeBack, this::stirQueuesOf);
 
     /** A move within the node waits only for the dead letters that are on their way, which would otherwise be written twice. */
-    final Drains letterDrains =
-            new Drains(pieceId -> queuesOf(pieceId).stream().noneMatch(ActiveQueue::isBurying), this::stirQueuesOf);
+    final Drains letterDrains = new Drains(
+            pieceId -> queuesOf(pieceId).stream().noneMatch(ActiveQueue::isBurying), _ -> true, this::stirQueuesOf);
 
     private final JournalContext journal;
     private final SealedRowCutter cutter = new SealedRowCutter(this);
@@ -63,6 +65,8 @@ final class LedQueues {
     void continueWith(ControlLog next) {
         log = next;
         row = journal.row();
+        // The controller acts on nothing that was said in an earlier epoch.
+        drains.endIfDrained(pieceId -> !isRoutedAway(pieceId));
     }
 
     ControlLog log() {
@@ -170,9 +174,44 @@ final class LedQueues {
                 && !(pieceId == Drains.WHOLE_JOURNAL && node.localMoves.involves(this));
     }
 
-    /** Just before another node takes the journal over. */
+    /**
+     * For a change that this leader has agreed to, and that hasn't come: whether deliveries may go on. The controller may commit it at any
+     * time in this epoch, so it is asked for the next one. Only if it has failed, or is too old to know that request, does a queue go on
+     * without its answer.
+     */
+    private boolean tryTakeBack(long pieceId) {
+        if (isRoutedAway(pieceId)) {
+            return queuesOf(pieceId).isEmpty();
+        }
+        if (!node.context.hearsController()
+                || !node.context.cluster().versions().allows(4)) {
+            return true;
+        }
+        // Where nothing is held up, the drain can simply stay.
+        if (queuesOf(pieceId).stream().anyMatch(ActiveQueue::heedsDrains)) {
+            node.context.tellController(
+                    new ControlMessage.AboutJournal(new JournalRequest.TakeBack(journal.id(), row.epoch())));
+        }
+        return false;
+    }
+
+    private boolean isRoutedAway(long pieceId) {
+        return pieceId != Drains.WHOLE_JOURNAL
+                && !(node.catalog().routeOf(PieceIds.partitionOf(pieceId)) instanceof Route route
+                        && route.pieceId() == pieceId);
+    }
+
+    /** For the node that takes the journal over. Deliveries must have stopped. It costs little if the locks are saved already. */
     void saveLocks() {
         queuesOf(Drains.WHOLE_JOURNAL).forEach(ActiveQueue::saveLocks);
+    }
+
+    boolean hasUnwrittenLocks() {
+        return queuesOf(Drains.WHOLE_JOURNAL).stream().anyMatch(ActiveQueue::hasUnwrittenLocks);
+    }
+
+    boolean hasUncommittedLocks() {
+        return queuesOf(Drains.WHOLE_JOURNAL).stream().anyMatch(ActiveQueue::hasUncommittedLocks);
     }
 
     /** The piece's queues go on in its successor: with their locks if this node leads that too. */

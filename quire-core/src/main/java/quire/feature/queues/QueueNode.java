@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.StepFailedException;
 import quire.model.WatchedFuture;
@@ -32,6 +33,9 @@ final class QueueNode {
     final Errands bucketReads = new Errands();
     private final Errands diskReceives = new Errands();
     private final Errands freshReceives = new Errands();
+
+    /** From the first moment of a clean stop, no message is lent, and every lock is kept in its journal. */
+    boolean isStopping;
 
     volatile @Nullable QueueHost host;
     volatile @Nullable SqsHost sqsHost;
@@ -66,6 +70,10 @@ final class QueueNode {
 
     double heapFullness(HeapRoom.Use use, int journal) {
         return context.service(HeapRoom.class).fullness(use, journal);
+    }
+
+    Stream<LedQueues> allLedQueues() {
+        return context.parts(JournalQueues.class).stream().flatMap(part -> Stream.ofNullable(part.led()));
     }
 
     /** Null unless this node leads the journal. */

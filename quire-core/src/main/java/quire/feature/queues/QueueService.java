@@ -53,6 +53,21 @@ public final class QueueService implements QueueDesk {
     public void tick() {
         node.isolation.tick();
         node.localMoves.tick();
+        if (node.isStopping) {
+            // A log may have been closed when the stop began.
+            node.allLedQueues().forEach(LedQueues::saveLocks);
+        }
+    }
+
+    @Override
+    public void onStopping() {
+        node.isStopping = true;
+        node.allLedQueues().forEach(LedQueues::saveLocks);
+    }
+
+    @Override
+    public boolean isReadyToExit() {
+        return node.allLedQueues().noneMatch(LedQueues::hasUncommittedLocks);
     }
 
     /** Any thread may call it. */

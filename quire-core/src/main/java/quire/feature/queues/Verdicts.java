@@ -13,7 +13,7 @@ final class Verdicts {
     private final ActiveQueue queue;
     private final long firstOwnOffset;
 
-    /** Each worker's last acknowledgements that were taken, but answered with an error. */
+    /** Each worker's last acknowledgements that have ended its locks, but were answered with an error, until a repeat is confirmed. */
     private final Map<QueueWorker, List<Acknowledgement>> unconfirmed = new HashMap<>(0);
 
     Verdicts(ActiveQueue queue, long firstOwnOffset) {
@@ -31,17 +31,34 @@ final class Verdicts {
                 && acknowledgements.stream().anyMatch(each -> each.type() == Acknowledgement.Type.RENEW)) {
             result.complete(QueueResult.NO_RENEWALS);
         } else if (tryAcknowledge(worker, acknowledgements) || tryRepeat(worker, acknowledgements)) {
-            var _ = result.thenAccept(outcome -> {
-                if (outcome != QueueResult.OK && queue.has(worker)) {
-                    unconfirmed.put(worker, acknowledgements);
-                }
-            });
+            var _ = result.thenAccept(outcome -> noteAnswer(worker, acknowledgements, outcome));
             // Even a renewal waits for a commit, which shows that no successor has given the message to another worker.
             queue.writer.awaitCommit(result);
             queue.stir();
         } else {
             result.complete(refusalOf(acknowledgements, queue.committed, firstOwnOffset));
         }
+    }
+
+    /** A renewal leaves its lock in place, so its repeat must show that lock like any other. */
+    private void noteAnswer(QueueWorker worker, List<Acknowledgement> acknowledgements, QueueResult outcome) {
+        if (outcome == QueueResult.OK) {
+            unconfirmed.computeIfPresent(worker, (_, taken) -> {
+                List<Acknowledgement> rest = without(taken, acknowledgements);
+                return rest.isEmpty() ? null : rest;
+            });
+        } else if (queue.has(worker)) {
+            unconfirmed.put(
+                    worker,
+                    acknowledgements.stream()
+                            .filter(each -> each.type() != Acknowledgement.Type.RENEW)
+                            .toList());
+        }
+    }
+
+    private static List<Acknowledgement> without(List<Acknowledgement> all, List<Acknowledgement> some) {
+        Set<Acknowledgement> leftOut = Set.copyOf(some);
+        return all.stream().filter(each -> !leftOut.contains(each)).toList();
     }
 
     private boolean tryAcknowledge(QueueWorker worker, List<Acknowledgement> acknowledgements) {
@@ -54,10 +71,7 @@ final class Verdicts {
 
     /** A client repeats what it was told may have failed. That has ended its locks, and is still on its way into the journal. */
     private boolean tryRepeat(QueueWorker worker, List<Acknowledgement> acknowledgements) {
-        Set<Acknowledgement> taken = Set.copyOf(unconfirmed.getOrDefault(worker, List.of()));
-        return tryAcknowledge(
-                worker,
-                acknowledgements.stream().filter(each -> !taken.contains(each)).toList());
+        return tryAcknowledge(worker, without(acknowledgements, unconfirmed.getOrDefault(worker, List.of())));
     }
 
     /**

@@ -22,6 +22,13 @@ public sealed interface JournalRequest {
     record Resign(int journal, int epoch, int successor, boolean unfit) implements JournalRequest {}
 
     /**
+     * The leader no longer agrees to the handovers and moves that it has agreed to in this epoch. It leads on in the next one, unless the
+     * controller has acted on them first.
+     */
+    @Since(4)
+    record TakeBack(int journal, int epoch) implements JournalRequest {}
+
+    /**
      * How long a restarted replica's log is, while the journal has no leader in this epoch.
      *
      * @param committedEnd how much of it the replica knows to be committed
@@ -97,7 +104,12 @@ public sealed interface JournalRequest {
                     3,
                     ReportFork.class,
                     (m, out) -> out.int32(m.journal()).int32(m.epoch()).int32(m.witness()),
-                    in -> new ReportFork(in.int32(), in.int32(), in.int32()));
+                    in -> new ReportFork(in.int32(), in.int32(), in.int32()))
+            .add(
+                    9,
+                    TakeBack.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.epoch()),
+                    in -> new TakeBack(in.int32(), in.int32()));
 
     static void write(JournalRequest value, ByteWriter out) {
         out.oneOf(KINDS, value);

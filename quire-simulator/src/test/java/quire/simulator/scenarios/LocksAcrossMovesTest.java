@@ -8,7 +8,6 @@ import static quire.feature.queues.delivery.Acknowledgement.Type.RENEW;
 import static quire.model.metadata.JournalKind.HOT;
 
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -90,14 +89,7 @@ class LocksAcrossMovesTest extends QueueStory {
         SimulatedNode absent = jobs.leader();
         absent.setDuty(NodeInfo.Duty.MAINTENANCE);
         cluster.runFor(ofSeconds(330));
-        Map<SimulatedPartition, QueueWorker> holders = new LinkedHashMap<>();
-        for (SimulatedPartition partition : cluster.createTopic("wide", 64, Map.of(Topic.LEADER_MOVES, "true"))) {
-            jobs = partition;
-            jobs.fill(1);
-            order("g", 1, QueueOrder.Verb.START);
-            holders.put(jobs, new QueueWorker("g", "member " + holders.size()));
-            assertThat(take(holders.get(jobs), 1)).containsExactly("0#1");
-        }
+        Map<SimulatedPartition, QueueWorker> holders = lockAJobInEachOf(64);
 
         absent.setDuty(NodeInfo.Duty.NORMAL);
         cluster.runFor(ofSeconds(120));
@@ -205,13 +197,6 @@ class LocksAcrossMovesTest extends QueueStory {
 
         assertThat(jobs.leader()).isSameAs(leader);
         assertThatItComesAfter(lockedAt.plusSeconds(120), "0#1");
-    }
-
-    private void assertThatItComesAfter(Duration end, String delivery) {
-        var fresh = new QueueWorker("g", "fresh");
-        assertThat(takeWaiting(fresh, end.minus(cluster.elapsed()).minusMillis(200)))
-                .isEmpty();
-        assertThat(takeWaiting(fresh, ofSeconds(3))).containsExactly(delivery);
     }
 
     private void requestBalance(int target) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quire.model.metadata.JournalKind.QUIET;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -165,6 +166,27 @@ abstract class QueueStory {
         cluster.runFor(patience);
         claim.withdraw();
         return send(claim.grant().join());
+    }
+
+    void assertThatItComesAfter(Duration end, String delivery) {
+        var fresh = new QueueWorker("g", "fresh");
+        assertThat(takeWaiting(fresh, end.minus(cluster.elapsed()).minusMillis(200)))
+                .isEmpty();
+        assertThat(takeWaiting(fresh, Duration.ofSeconds(3))).containsExactly(delivery);
+    }
+
+    /** In a new topic, whose leaders may move. Each partition has a worker of its own. */
+    Map<SimulatedPartition, QueueWorker> lockAJobInEachOf(int partitions) {
+        Map<SimulatedPartition, QueueWorker> holders = new LinkedHashMap<>();
+        for (SimulatedPartition partition :
+                cluster.createTopic("wide", partitions, Map.of(Topic.LEADER_MOVES, "true"))) {
+            jobs = partition;
+            jobs.fill(1);
+            order("g", 1, QueueOrder.Verb.START);
+            holders.put(jobs, new QueueWorker("g", "member " + holders.size()));
+            assertThat(take(holders.get(jobs), 1)).containsExactly("0#1");
+        }
+        return holders;
     }
 
     static List<String> send(Claim.Grant grant) {

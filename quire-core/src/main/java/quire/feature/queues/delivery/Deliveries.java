@@ -50,6 +50,9 @@ public final class Deliveries {
     private Delays delays;
     boolean isTurnOfFailing;
 
+    /** Whether every lock is {@linkplain #saveLocks saved}. Renewals keep it so, and only a new lock ends it. */
+    private boolean areLocksSaved = true;
+
     public Deliveries(QueueRow row, QueueSettings settings, long nowMillis) {
         this.changes = new PendingChanges(row);
         this.failing = new FailingMessages(changes, nowMillis);
@@ -250,6 +253,7 @@ public final class Deliveries {
     }
 
     private void lend(Lease lease, long from, long to, int delivery) {
+        areLocksSaved = false;
         locked.add(from, to, lease, delivery);
         lease.add(new Lease.Delivery(from, to, delivery), settings.goesAlone(delivery));
     }
@@ -283,12 +287,18 @@ public final class Deliveries {
                                 false,
                                 nowMillis);
                     case RENEW ->
-                        locked.keepUntil(
-                                run, Math.max(run.value().expiryMillis(nowMillis), nowMillis + settings.lockMillis()));
+                        renew(run, Math.max(run.value().expiryMillis(nowMillis), nowMillis + settings.lockMillis()));
                 }
             }
         }
         return true;
+    }
+
+    private void renew(OffsetMap.Run<Lock> run, long untilMillis) {
+        locked.keepUntil(run, untilMillis);
+        if (areLocksSaved) {
+            changes.add(Locks.asWait(run, untilMillis));
+        }
     }
 
     private void retry(OffsetMap.Run<Lock> run, Failure failure, long nowMillis) {
@@ -373,18 +383,12 @@ public final class Deliveries {
         locked.runs().forEach(run -> run.value().lease().revoke());
     }
 
-    /**
-     * Records each lock as a wait that ends when the lock does, for a leader that won't know of it. The locks themselves stay. The
-     * delivery isn't counted, since the message isn't to blame if its acknowledgement is lost.
-     */
+    /** Records each lock as a wait that ends when the lock does, for a leader that won't know of it. The locks themselves stay. */
     public void saveLocks(long nowMillis) {
-        revokeUnsent();
-        for (OffsetMap.Run<Lock> run : locked.runs()) {
-            Lock lock = run.value();
-            if (lock.lease().wasSent()) {
-                changes.add(new Range(
-                        run.from(), run.to(), Fate.AVAILABLE, lock.deliveries() - 1, lock.expiryMillis(nowMillis)));
-            }
+        if (!areLocksSaved) {
+            revokeUnsent();
+            locked.asWaits(nowMillis).forEach(changes::add);
+            areLocksSaved = true;
         }
     }
 

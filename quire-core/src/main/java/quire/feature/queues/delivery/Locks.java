@@ -2,7 +2,9 @@ package quire.feature.queues.delivery;
 
 import java.util.ArrayList;
 import java.util.List;
+import quire.feature.queues.state.Fate;
 import quire.feature.queues.state.OffsetMap;
+import quire.feature.queues.state.Range;
 
 /** The messages of one queue that workers hold. Each method that removes locks returns them, in order. */
 final class Locks {
@@ -44,6 +46,19 @@ final class Locks {
         locked.add(
                 run.from(), run.to(), new Lock(run.value().lease(), run.value().deliveries(), untilMillis));
         expiryMillis = Math.min(expiryMillis, untilMillis);
+    }
+
+    /** Those that have been sent, each {@linkplain #asWait as a wait}. */
+    List<Range> asWaits(long nowMillis) {
+        return locked.runs().stream()
+                .filter(run -> run.value().lease().wasSent())
+                .map(run -> asWait(run, run.value().expiryMillis(nowMillis)))
+                .toList();
+    }
+
+    /** The delivery isn't counted, since the message isn't to blame if its acknowledgement is lost. */
+    static Range asWait(OffsetMap.Run<Lock> run, long untilMillis) {
+        return new Range(run.from(), run.to(), Fate.AVAILABLE, run.value().deliveries() - 1, untilMillis);
     }
 
     boolean isAnyHeldBy(Object worker) {
