@@ -75,7 +75,7 @@ Survivors of small batches share a batch. Those of a large one stay together, an
 | question | answer |
 |---|---|
 | How old is a message, or a tombstone? | The copy's batches are new, so the open piece keeps up to 16 marks for each of these (`Cleaning`). They travel with it, and only ever make a message seem younger. |
-| Where did a leader epoch end? | Never within a copy, since a consumer that had read its last messages would take that for truncation. |
+| Where did a leader epoch end? | Within a copy, [at the first survivor of a later one](../bugs/reads/cleaning-moved-the-end-of-an-epoch.md). A consumer that had read its last messages would take any earlier end for truncation. |
 | Is this batch a producer's repeat? | Survivors name no producer, so to that search they count as deleted. |
 | What if a read meets a swap? | It is made again (`AcrossSwaps`). One that was prepared for a later fetch is not used. |
 | What if a pass ends within a batch? | That batch stays whole, so it overlaps the copy. A reply ends between them, and a search by time skips the overlap. |

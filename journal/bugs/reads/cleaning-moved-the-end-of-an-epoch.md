@@ -1,5 +1,5 @@
 # Cleaning moved the end of a leader epoch
-<!-- index: Reads | OffsetForLeaderEpoch gave a cleaned copy's end, though later epochs' messages lay below it -->
+<!-- index: Fetches and metadata | OffsetForLeaderEpoch gave a cleaned copy's end, though later epochs' messages lay below it -->
 
 **Found by** an independent check of a record of requests against the promises.
 
