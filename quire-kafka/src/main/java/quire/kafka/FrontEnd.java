@@ -17,6 +17,7 @@ import quire.kafka.api.admin.TopicAdmin;
 import quire.kafka.api.fetch.FetchApi;
 import quire.kafka.api.produce.ProduceApi;
 import quire.kafka.api.produce.ProducerIdApi;
+import quire.kafka.api.produce.unsequenced.UnsequencedWrites;
 import quire.kafka.api.query.ActiveProducersApi;
 import quire.kafka.api.query.ClusterApis;
 import quire.kafka.api.query.EpochEndApi;
@@ -46,6 +47,7 @@ public final class FrontEnd {
     final PartitionLocator locator;
     final Accounts accounts;
     final FetchApi fetch;
+    final UnsequencedWrites.Factory unsequenced;
     final List<ApiSpec> apis;
     final List<ApiRoute> routes;
 
@@ -74,7 +76,8 @@ public final class FrontEnd {
                 leaderChanges, address -> tls == null || tls.folder().showsClientsMapped(address));
 
         List<ApiSpec> apis = new ArrayList<>(groupApis);
-        apis.add(ProduceApi.spec(locator));
+        unsequenced = UnsequencedWrites.start(locator);
+        apis.add(ProduceApi.spec(locator, unsequenced));
         apis.add(fetch.spec());
         if (!groupApis.isEmpty()) {
             apis.addAll(new ShareApis(locator, accounts, fetch.allowance()).specs());

@@ -2,6 +2,8 @@ package quire.kafka;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
@@ -19,9 +21,13 @@ import quire.sqs.SqsServer;
 
 /** Serves Kafka's and SQS's clients on behalf of one node. */
 public final class KafkaServer implements AutoCloseable {
+    /** From the beginning of a stop, which must end within 10 s. New leaders hold a client's later writes back for about as long. */
+    private static final long LAST_WRITE_MILLIS = 6000;
+
     private final ClientPort port;
     private final FrontEnd frontEnd;
     private final @Nullable SqsServer sqs;
+    private OptionalLong stopBeganNanos = OptionalLong.empty();
 
     private KafkaServer(ClientPort port, FrontEnd frontEnd, @Nullable SqsServer sqs) {
         this.sqs = sqs;
@@ -105,16 +111,24 @@ public final class KafkaServer implements AutoCloseable {
 
     /** Reads what waits for a debt. Clients retry what a close leaves unanswered, and Java does so in reverse order. */
     public void beginStop() {
+        stopBeganNanos = OptionalLong.of(System.nanoTime());
         frontEnd.accounts.waiveDebts();
         loops().forEach(Loop::attendAll);
     }
 
-    /** Sends the replies that are already decided, so that leader hints reach clients, and closes within a second. */
+    /**
+     * Sends the replies that are already decided, so that leader hints reach clients, and closes within a second. After {@link #beginStop}
+     * it first finishes the writes that it is forwarding.
+     */
     @Override
     public void close() {
         if (sqs != null) {
             sqs.dismissClients().join();
         }
+        stopBeganNanos.ifPresent(began -> frontEnd.unsequenced
+                .whenAnswered(LAST_WRITE_MILLIS - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began))
+                .exceptionally(_ -> null)
+                .join());
         port.close();
     }
 }

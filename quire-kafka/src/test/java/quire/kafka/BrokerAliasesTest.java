@@ -37,11 +37,12 @@ class BrokerAliasesTest {
 
     private final TestServer node = new TestServer();
     private final RawClient client = new RawClient(node.port);
+    private final Topic wide;
     private final MetadataResponseBroker plain;
 
     BrokerAliasesTest() {
         node.broker.addNode(OTHER_NODE, OTHER_PORT);
-        create(WIDE, 0, 1);
+        wide = create(WIDE, 0, 1);
         create(SMALL, 1, 1);
         plain = leaders(WIDE).getFirst();
     }
@@ -183,8 +184,7 @@ class BrokerAliasesTest {
         node.broker.setLeader(1, OTHER_NODE);
         MetadataResponseBroker before = leaders(WIDE).getLast();
 
-        node.broker.finishMove(
-                node.broker.beginMove(node.broker.cluster().catalog().topic(WIDE), 0, 1));
+        node.broker.finishMove(node.broker.beginMove(wide, 0, 1));
 
         assertThat(leaders(WIDE).getLast()).isEqualTo(before);
         assertThat(leaders(WIDE).getFirst().nodeId()).isNotIn(before.nodeId(), OTHER_NODE);

@@ -142,6 +142,9 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     /** What each append claims to have read in search of an original. */
     public volatile long searchedBytes;
 
+    /** If set, clients' batches are refused before their order is looked at, as the engine does. */
+    volatile boolean isDiskFull;
+
     /** If set, every batch is taken for a repeat of the one at this offset. */
     volatile long repeatedOffset = -1;
 
@@ -365,9 +368,9 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
         } else if (retry.answeredOn() instanceof ProducerConnection connection) {
             started.add(id);
             whenReleased(batch.array(), () -> {
-                AppendResult result = connection.admits(id, batch, retry.style())
+                AppendResult result = !isDiskFull && connection.admits(id, batch, retry.style())
                         ? commit(topic, partition, batch.array(), ANY_OFFSET)
-                        : AppendResult.refused(Outcome.UNAVAILABLE);
+                        : AppendResult.refused(isDiskFull ? Outcome.DISK_FULL : Outcome.UNAVAILABLE);
                 if (result.outcome().isRetriedHere()) {
                     connection.onRefused(id, batch, retry.style());
                 }

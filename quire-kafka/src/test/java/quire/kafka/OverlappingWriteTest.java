@@ -11,6 +11,7 @@ import static quire.kafka.TestServer.await;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
@@ -108,6 +109,21 @@ class OverlappingWriteTest {
 
         assertThat(offsets(toNew, 3)).containsExactly(1L, 2L, 0L);
         assertThat(stored()).containsExactly("first", "second", "third");
+    }
+
+    @Test
+    void aStoppingLeaderClosesOnlyOnceItHasForwardedThem() {
+        oldLeader.server.beginStop();
+        oldLeader.broker.change(new Change.PutNode(oldNode().with(NodeInfo.Liveness.STOPPING)));
+        network = new CompletableFuture<>();
+        sendDuringTheHandover("first", "second");
+        await("a round is on its way", () -> rounds.get() > 0);
+        network.completeOnTimeout(null, 1, TimeUnit.SECONDS);
+
+        oldLeader.server.close();
+
+        assertThat(List.of(outcome(toOld), outcome(toOld))).containsOnly(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(stored()).containsExactly("first", "second");
     }
 
     @Test

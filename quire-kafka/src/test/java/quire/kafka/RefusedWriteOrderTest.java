@@ -8,6 +8,8 @@ import static quire.kafka.Requests.send;
 import static quire.kafka.Requests.write;
 import static quire.kafka.TestServer.await;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -15,6 +17,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.kafka.compat.ClientSoftware;
 import quire.model.Outcome;
 
 /** What follows a refused batch that has no sequence numbers. */
@@ -38,7 +42,7 @@ class RefusedWriteOrderTest {
 
     @Test
     void librdkafkasNextBatchIsRefusedAndItsConnectionClosed() {
-        greetAsLibrdkafka();
+        greetAs("librdkafka");
         refuseFirst();
 
         assertThat(write(client, ORDERS, 0, batch("second"))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
@@ -52,7 +56,7 @@ class RefusedWriteOrderTest {
 
     @Test
     void theSameBatchAgainIsTakenWithoutAClose() {
-        greetAsLibrdkafka();
+        greetAs("librdkafka");
         refuseFirst();
 
         assertThat(write(client, ORDERS, 1, batch("elsewhere"))).isEqualTo(Errors.NONE);
@@ -83,6 +87,35 @@ class RefusedWriteOrderTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The first of them is refused, and the connection closed",
+            withExceptions = AssertionError.class)
+    void javasRetriesAreStoredInTheirFirstOrderThoughTheyComeInReverse() {
+        refuseThreeOfJavas();
+        node.broker.isDiskFull = false;
+
+        sendAll("third", "second", "first", "fourth");
+
+        assertThat(Stream.generate(() -> Requests.acknowledgement(client).baseOffset())
+                        .limit(4))
+                .containsExactly(2L, 1L, 0L, 3L);
+    }
+
+    private void refuseThreeOfJavas() {
+        greetAs(ClientSoftware.JAVA_NAME);
+        node.broker.isDiskFull = true;
+        node.broker.holdAppends(true);
+        sendAll("first", "second", "third");
+        await("all have reached the engine", () -> node.broker.heldAppends() == 3);
+        node.broker.holdAppends(false);
+        assertThat(List.of(outcome(client), outcome(client), outcome(client))).doesNotContain(Errors.NONE);
+    }
+
+    private void sendAll(String... messages) {
+        Stream.of(messages).forEach(message -> send(client, ORDERS, 0, batch(message)));
+    }
+
+    @Test
     void theEngineIsToldTheRequestsTimeoutAndOfAHangUp() {
         client.send(produce(ORDERS, 0, first).setTimeoutMs(12_345), Requests.PRODUCE_BY_NAME);
         outcome(client);
@@ -102,9 +135,8 @@ class RefusedWriteOrderTest {
         node.broker.appendFault = _ -> Outcome.OK;
     }
 
-    private void greetAsLibrdkafka() {
-        client.send(
-                new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2"), 3);
+    private void greetAs(String name) {
+        client.send(new ApiVersionsRequestData().setClientSoftwareName(name).setClientSoftwareVersion("2"), 3);
         client.receive(ApiVersionsResponseData.class);
     }
 }

@@ -38,9 +38,8 @@ public final class ProduceApi implements Endpoint {
         session = new ProducerSession(room, unsequenced, locator);
     }
 
-    public static ApiSpec spec(PartitionLocator locator) {
+    public static ApiSpec spec(PartitionLocator locator, UnsequencedWrites.Factory unsequenced) {
         var memory = new RefusalMemory(Runtime.getRuntime().maxMemory() / 32);
-        UnsequencedWrites.Factory unsequenced = UnsequencedWrites.start(locator);
         return ApiSpec.perConnection(
                 ApiKeys.PRODUCE,
                 NameFields.of("transactionalId", "topicData.name", "responses.name")

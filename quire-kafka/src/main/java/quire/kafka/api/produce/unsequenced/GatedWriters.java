@@ -36,10 +36,15 @@ final class GatedWriters {
     }
 
     CompletableFuture<byte[]> answer(ByteReader question) {
-        var answer = clock.orTimeout(new WatchedFuture<byte[]>(), OldLeaders.DEMOTED_MILLIS, TimeUnit.MILLISECONDS);
+        return whenAnswered(question.int64(), OldLeaders.DEMOTED_MILLIS);
+    }
+
+    /** Fails at the limit. */
+    CompletableFuture<byte[]> whenAnswered(long topic, long limitMillis) {
+        var answer = clock.orTimeout(new WatchedFuture<byte[]>(), limitMillis, TimeUnit.MILLISECONDS);
         // There may be too many to visit on the engine's thread.
         var _ = WatchedFuture.supplyAsync(
-                        () -> of(question.int64()).stream()
+                        () -> of(topic).stream()
                                 .map(writer -> writer.whenAnswered(answer::isDone))
                                 .toArray(CompletableFuture<?>[]::new),
                         clock.spareThreads())

@@ -1,5 +1,6 @@
 package quire.kafka.api.produce.unsequenced;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import quire.kafka.cluster.PartitionLocator;
 
@@ -20,5 +21,10 @@ final class NodeWrites implements UnsequencedWrites.Factory {
     @Override
     public UnsequencedWrites forConnection(PartitionLocator locator, BooleanSupplier overlaps) {
         return new ConnectionWrites(this, locator, overlaps);
+    }
+
+    @Override
+    public CompletableFuture<?> whenAnswered(long limitMillis) {
+        return gated.whenAnswered(OldLeaders.ANY_TOPIC, limitMillis);
     }
 }

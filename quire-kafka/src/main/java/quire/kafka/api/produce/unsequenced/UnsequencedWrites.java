@@ -21,6 +21,9 @@ public interface UnsequencedWrites extends WriteDeadlines {
     interface Factory {
         /** @param overlaps whether the connection's client has been seen to send without waiting for an answer */
         UnsequencedWrites forConnection(PartitionLocator locator, BooleanSupplier overlaps);
+
+        /** Completes once the clients whose order depends on it have been answered all that they had sent by now, or fails at the limit. */
+        CompletableFuture<?> whenAnswered(long limitMillis);
     }
 
     /** From now on the node follows its changes of leader, and answers other nodes about such writes. */
