@@ -3,6 +3,7 @@ package quire.node;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -261,6 +262,10 @@ final class EngineHost implements Host {
     List<Controllers.Seat> presumedControllers() {
         List<Controllers.Seat> known = receiver.controllers();
         return known.isEmpty() ? links.greeter().discoveredControllers() : known;
+    }
+
+    Map<Integer, Address> lastAdvertised() {
+        return links.greeter().lastAdvertised();
     }
 
     Optional<Address> lastAdvertisedBy(int node) {

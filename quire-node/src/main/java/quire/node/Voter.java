@@ -3,6 +3,7 @@ package quire.node;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +46,7 @@ final class Voter implements Quorum.Listener {
     private static final Duration SCRUB_INTERVAL = Duration.ofMinutes(5);
     private static final Duration HANDOVER_PAUSE = Duration.ofSeconds(10);
 
+    private final EngineHost host;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("controller").daemon().factory());
     private final Executor encoder = Executors.newSingleThreadExecutor(
@@ -56,6 +58,7 @@ final class Voter implements Quorum.Listener {
     private long handOverAgainNanos = System.nanoTime();
 
     Voter(NodeConfig config, @Nullable Tls tls, EngineHost host, FatalErrorHandler fatalErrors) throws IOException {
+        this.host = host;
         guarded = fatalErrors.guard(task -> thread.execute(() -> step(task)));
         var voters = QuorumConfig.Voter.all(config.controllers());
         var self = QuorumConfig.Voter.at(config.id(), config.controllers().getOrDefault(config.id(), config.address()));
@@ -171,8 +174,12 @@ final class Voter implements Quorum.Listener {
         });
     }
 
+    /** While the voters wait no controller hears hellos, so a greeting counts too. */
     Map<Integer, Address> callers() {
-        return controller.join().callers();
+        Map<Integer, Address> callers = new HashMap<>(host.lastAdvertised());
+        callers.keySet().removeAll(state().retiredNodes());
+        callers.putAll(controller.join().callers());
+        return callers;
     }
 
     /** See {@link RatisQuorum#acceptLoss}. */

@@ -39,6 +39,12 @@ public final class Greeter {
     private final EraFence fence;
     private final Set<Integer> rumouredControllers = new HashSet<>();
 
+    /**
+     * The nodes that keep this one out of their era. The metadata may not list them, but they are called until one side gives way: if
+     * they are seeds and get empty disks, only a call keeps them from founding a cluster of their own.
+     */
+    private final Set<Integer> rivals = new HashSet<>();
+
     /** The connections that were greeted before this node's disk had joined a cluster. */
     private final Set<Channel> provisional = new HashSet<>();
 
@@ -85,6 +91,7 @@ public final class Greeter {
     long clusterBefore(Message message) {
         if (message instanceof ControlMessage) {
             reviewEra();
+            callRivals();
         }
         if (!hasBeenRegistered && (message instanceof ControlMessage.Hello || announcedCluster == 0)) {
             poll.runIfDue();
@@ -143,6 +150,11 @@ public final class Greeter {
             List.copyOf(provisional).forEach(Channel::close);
         }
         return expected;
+    }
+
+    private void callRivals() {
+        List.copyOf(rivals)
+                .forEach(node -> links.link(node, Message.Lane.CONTROL).dialIfDue());
     }
 
     /** Before the new era's controller has said anything on the connections. */
@@ -227,6 +239,11 @@ public final class Greeter {
         return addresses.lastAdvertisedBy(node);
     }
 
+    /** The same of all that have greeted this process. Any thread may call it. */
+    public Map<Integer, Address> lastAdvertised() {
+        return addresses.lastAdvertised();
+    }
+
     private void greet(Channel channel, int to, Message.Lane lane, long expectedCluster) {
         var greeting = new Greeting(
                 receiver.clusterId(),
@@ -269,6 +286,10 @@ public final class Greeter {
                     receiver.calledBy(from, greeting.clusterId());
                 }
             }
+        }
+        if (dialled != null && greeting.clusterId() != 0) {
+            // It counts again below if it still is one.
+            rivals.remove(dialled.node());
         }
         if (dialled != null && greeting.isForeignTo(receiver.clusterId())) {
             receiver.foreign(dialled.node());
@@ -317,6 +338,7 @@ public final class Greeter {
         boolean isKeptOut = fence.isKeptOutBy(greeting);
         // A caller may merely not have heard this node's claim yet.
         if (isKeptOut && wasDialled) {
+            rivals.add(greeting.from().node());
             receiver.keptOutBy(greeting.from().node());
         }
         return isKeptOut;

@@ -49,6 +49,11 @@ final class PeerAddresses {
         return Optional.ofNullable(advertised.get(node));
     }
 
+    /** Any thread may call it. */
+    Map<Integer, Address> lastAdvertised() {
+        return Map.copyOf(advertised);
+    }
+
     void failedAt(int node, Address address, @Nullable NodeInfo registered) {
         if (!address.equals(dialled.get(node))) {
             return;

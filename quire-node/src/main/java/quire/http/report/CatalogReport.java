@@ -24,7 +24,7 @@ import quire.model.metadata.Tenant;
  * The topics and tenants that one node or controller knows, unconfirmed: {@code /api/node/catalog} and {@code
  * /api/controller/catalog}.
  *
- * @param nodes their addresses, and from a halted controller also those of all who have called it
+ * @param nodes their addresses, and from a controller also those of all who have called it
  * @param journals how many there are; 0 from a node that has only the catalog on its disk
  * @param unused the topic numbers that have never been given out, as far as a controller knows
  * @param forks from a halted controller: the journals in which an accepted loss would keep only some nodes' logs, and those nodes

@@ -94,6 +94,70 @@ class ForgottenNodesTest {
         assertThat(cluster.quire("consume", "orders", "--until-end").checked()).isEqualTo("early\nthere\n");
     }
 
+    @Test
+    void thePreviewAsksAnAddedNodeWhileTheVotersWait() throws IOException {
+        backUp();
+        NodeProcess added = cluster.addNode();
+        cluster.awaitReady();
+        cluster.killAll();
+
+        restoreTheFirstNodes();
+        added.start();
+
+        Await.until(
+                "the preview has asked it",
+                LIMIT,
+                () -> cluster.quire("controller", "accept-loss").err().contains("nodes [1, 2, 3, 4] hold"));
+    }
+
+    @Test
+    void emptiedSeedsJoinTheSideThatStayedApartThoughItHadRetiredThem() throws IOException {
+        cluster.createTopic("orders", 1);
+        backUp();
+        List<NodeProcess> later = List.of(cluster.addNode(), cluster.addNode(), cluster.addNode());
+        cluster.awaitReady();
+        cluster.quire("controller", "set", "4,5,6").checked();
+        for (NodeProcess seed : firstNodes()) {
+            cluster.quire("node", "decommission", "" + seed.id()).checked();
+        }
+        firstNodes().forEach(NodeProcess::kill);
+        later.forEach(NodeProcess::terminate);
+        restoreTheFirstNodes();
+        Await.until("the loss is accepted", LIMIT, () -> succeeds("controller", "accept-loss", "--yes"));
+        firstNodes().forEach(NodeProcess::awaitReady);
+        later.forEach(NodeProcess::start);
+        later.forEach(NodeProcess::awaitReady);
+        Await.until(
+                "they stay apart",
+                LIMIT,
+                () -> later.stream().anyMatch(node -> node.log().contains("stays apart")));
+
+        for (NodeProcess seed : firstNodes()) {
+            seed.kill();
+            Directories.delete(seed.data());
+        }
+        firstNodes().forEach(NodeProcess::start);
+
+        for (NodeProcess seed : firstNodes()) {
+            Await.until(
+                    seed + " knows the topic",
+                    LIMIT,
+                    () -> seed.get("/api/node/catalog").body().contains("orders"));
+        }
+    }
+
+    private List<NodeProcess> firstNodes() {
+        return List.of(cluster.node(1), cluster.node(2), cluster.node(3));
+    }
+
+    private void restoreTheFirstNodes() throws IOException {
+        for (NodeProcess node : firstNodes()) {
+            Directories.delete(node.data());
+            Files.move(backupOf(node), node.data());
+            node.startWith("--restored");
+        }
+    }
+
     private void write(String text) {
         cluster.quireWithInput(text + "\n", "produce", "orders").checked();
     }
