@@ -236,7 +236,8 @@ final class SaferRows {
         tenants.values().removeIf(row -> row.equals(catalog.tenants().row(row.name())));
         topics.values()
                 .removeIf(row -> !(catalog.topic(row.number()) instanceof Topic committed)
-                        || committed.settings().equals(row.settings()));
+                        || (committed.settings().equals(row.settings())
+                                && !row.writers().outranks(committed.writers())));
         acls.values()
                 .removeIf(row -> row.acls()
                         .equals(catalog.tenants()

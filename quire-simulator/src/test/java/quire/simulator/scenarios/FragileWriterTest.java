@@ -63,6 +63,24 @@ class FragileWriterTest {
     }
 
     @Test
+    void theMarkOutlastsLostMetadata() {
+        first.produce(Attempt.Content.idempotent("order", 0, 0)).awaitAcknowledged();
+        cluster.runFor(ofSeconds(2));
+        Runnable rollBack = cluster.backUpControllers();
+        first.produce("plain").awaitAcknowledged();
+        cluster.runFor(ofSeconds(2));
+
+        rollBack.run();
+        cluster.heal();
+        cluster.runFor(ofSeconds(10));
+        cluster.acceptLossAtController();
+        cluster.runFor(ofSeconds(5));
+        cluster.healAndSettle();
+
+        assertThat(first.topic().writers()).isEqualTo(TopicWriters.FRAGILE);
+    }
+
+    @Test
     void idempotentKafkajsIsFragileToo() {
         first.produceUnableToGoBack(Attempt.Content.idempotent("order", 0, 0)).awaitAcknowledged();
         cluster.runFor(ofMillis(300));
