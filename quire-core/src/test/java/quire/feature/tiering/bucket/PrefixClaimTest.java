@@ -1,5 +1,6 @@
 package quire.feature.tiering.bucket;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -63,6 +64,10 @@ class PrefixClaimTest {
         IntStream.rangeClosed(1, 3).forEach(node -> start(node, "production/", 1));
         assertThat(running.values())
                 .allMatch(node -> node.mayWrite() && node.warnings().isEmpty());
+    }
+
+    private List<String> warningsOf(int node) {
+        return requireNonNull(running.get(node)).warnings();
     }
 
     private void run() {
@@ -169,14 +174,8 @@ class PrefixClaimTest {
         start(3, "production/", 2);
         start(4, "production/", 2);
 
-        assertThat(running.get(1).warnings())
-                .singleElement()
-                .asString()
-                .contains("another bucket.key than nodes [3, 4]");
-        assertThat(running.get(4).warnings())
-                .singleElement()
-                .asString()
-                .contains("another bucket.key than nodes [1, 2]");
+        assertThat(warningsOf(1)).singleElement().asString().contains("another bucket.key than nodes [3, 4]");
+        assertThat(warningsOf(4)).singleElement().asString().contains("another bucket.key than nodes [1, 2]");
 
         start(2, "production/", 2);
         start(1, "production/", 2);
@@ -196,7 +195,7 @@ class PrefixClaimTest {
                 .asString()
                 .contains("another bucket.upload.seconds than nodes [1, 2]");
         assertThat(odd.mayWrite()).isTrue();
-        assertThat(running.get(1).warnings()).isEmpty();
+        assertThat(warningsOf(1)).isEmpty();
     }
 
     private void copyPrefix() {
@@ -221,7 +220,7 @@ class PrefixClaimTest {
         assertThat(moved.mayWrite()).isTrue();
         assertThat(moved.isSharedBy(1)).isTrue();
         assertThat(moved.isSharedBy(3)).isFalse();
-        assertThat(running.get(1).warnings()).singleElement().asString().contains("nodes [3] run without");
+        assertThat(warningsOf(1)).singleElement().asString().contains("nodes [3] run without");
 
         start(3, "copy/", 1);
         assertThat(running.values())
@@ -237,6 +236,6 @@ class PrefixClaimTest {
         IntStream.rangeClosed(4, 6).forEach(node -> start(node, "copy/", 1));
 
         running.forEach((id, node) -> assertThat(node.isSharedBy(id)).isFalse());
-        assertThat(running.get(4).warnings()).singleElement().asString().contains("nodes [1, 2, 3] run without");
+        assertThat(warningsOf(4)).singleElement().asString().contains("nodes [1, 2, 3] run without");
     }
 }
