@@ -30,6 +30,8 @@ Every acknowledged message from before the stated time must be read back, unless
 **A wrong guess** was that a partition's highest piece in the chosen manifests is its latest. A later one may have been dropped by then, and only earlier manifests show it.
 Another was that any piece which a journal has dropped may be a sealed piece's unseen successor. Seed 113 of `RestorePlanTest` then named a sound table, so a drop counts only in a journal where no manifest shows the partition.
 
+Once other changes had shifted its timing, seed 34 deleted a topic whose every backup of the catalog was damaged. With no catalog from the stated time, and removals that aren't all listed, the plan now says that a topic may have been deleted.
+
 ## What isn't proved
 
 A manifest lists removals by topic, and a partition that was never written has no piece. So a partition could vanish unnamed if it was first written, moved, and cleaned or deleted, all between two manifests of its first journal that are left,

@@ -66,6 +66,12 @@ class RestoreProofTest extends RestoreStory {
     private void check(Remains.Restored restored) {
         SimulatedCluster cluster = restored.cluster();
         List<String> named = new ArrayList<>(restored.missing());
+        // Only the catalog's backups have a deleted topic's name.
+        if (named.stream().anyMatch(line -> line.matches("a (short-lived )?topic .*"))) {
+            messages.stream()
+                    .filter(message -> !live.contains(message.partition()))
+                    .forEach(message -> named.add(message.topic() + ":"));
+        }
         if (hasFlippedBits) {
             cluster.topology().journals().stream()
                     .flatMap(row -> Remains.verify(cluster, row.id()).stream())

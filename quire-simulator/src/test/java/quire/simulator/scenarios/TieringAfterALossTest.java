@@ -76,7 +76,7 @@ class TieringAfterALossTest extends TieringStory {
         orders.forfeitPromises();
 
         goOnFromC();
-        await(() -> state().startOffset(orders.id()) > 0, ofSeconds(60));
+        await(() -> state().startOffset(orders.id()) > 0 && tiers().rebuiltPosition() > 0, ofSeconds(60));
 
         orders.produce("after the loss").awaitAcknowledged();
         assertThat(orders.consumeAll())

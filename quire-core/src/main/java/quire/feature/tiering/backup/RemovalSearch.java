@@ -123,13 +123,6 @@ final class RemovalSearch {
         Map<PieceKey, Consumer<Span>> doubts = new HashMap<>();
         for (SavedPiece saved : earlier.contents().pieces()) {
             long number = Topic.numberOf(saved.id());
-            if (isBaseline
-                    && topics.atFirst(number) == null
-                    && topics.hasExisted(number)
-                    && !deletedMillis.containsKey(number)
-                    && !listsAllSince(statedMillis)) {
-                note(number, Cause.TOPIC_DELETED);
-            }
             if (!(topics.atFirst(number) instanceof Kept kept)
                     || kept.topic().name().equals(Topic.GROUPS)) {
                 continue;

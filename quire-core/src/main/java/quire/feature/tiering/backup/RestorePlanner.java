@@ -113,7 +113,7 @@ final class RestorePlanner {
                     .ifPresent(before -> removed.add("a topic may have been made and deleted just after "
                             + Instant.ofEpochMilli(before.name().wallMillis())));
         }
-        int journalsAtFirst = addEarlierCatalogs();
+        int journalsAtFirst = addEarlierCatalogs(removed);
         errand.forEachJournal(journals.size(), journal -> compare(journal, journal >= journalsAtFirst), (_, _) -> {});
         gaps.addAll(partitions.gaps(statedMillis()));
         unsaved.addAll(GapLines.of(gaps, topics));
@@ -139,7 +139,7 @@ final class RestorePlanner {
     }
 
     /** Returns how many journals the earliest has. */
-    private int addEarlierCatalogs() {
+    private int addEarlierCatalogs(List<String> removed) {
         Found<SavedCatalog> earliest = new Found<>(catalogs.getFirst(), catalog);
         for (Found<SavedCatalog> earlier : earlierCatalogs()) {
             topics.addEarlier(earlier.contents());
@@ -147,6 +147,10 @@ final class RestorePlanner {
         }
         if (completeMillisOf(earliest) > completeMillis) {
             topics.assumeTheWorst();
+            if (!isTimeInDoubt && !removals.listsAllSince(statedMillis())) {
+                removed.add("a topic may have been deleted before %s, and no earlier backup of the catalog is left"
+                        .formatted(Instant.ofEpochMilli(earliest.name().wallMillis())));
+            }
         }
         return earliest.contents().journals().size();
     }
