@@ -3,8 +3,6 @@ package quire.feature.tiering.write;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +10,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.feature.retention.TrimPoint;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
@@ -68,41 +67,49 @@ record LostStarts(LeaderTerm term) {
      * @param unchained the local starts of those of which it has nothing
      */
     CompletableFuture<Void> giveUpAllBefore(Map<PieceKey, List<Extent>> chains, Map<PieceKey, Long> unchained) {
-        return WatchedFuture.supplyAsync(() -> trimsTo(chains, unchained), term.bucket.worker())
-                .thenCompose(trims -> term.forEach(
-                        trims.stream()
-                                .gather(Gatherers.windowFixed(PIECES_AT_ONCE))
-                                .toList(),
-                        some -> completedFuture(some).thenComposeAsync(this::commit, term.engine)));
+        List<PieceKey> pieces = Stream.concat(chains.keySet().stream(), unchained.keySet().stream())
+                .toList();
+        return term.forEach(
+                pieces.stream().gather(Gatherers.windowFixed(PIECES_AT_ONCE)).toList(),
+                some -> completedFuture(some)
+                        .thenComposeAsync(
+                                _ -> commit(some.stream()
+                                        .flatMap(key -> Stream.ofNullable(trimOf(key, chains, unchained)))
+                                        .toList()),
+                                term.engine));
     }
 
-    /** Blocks on the disk. */
-    private List<Payload.Trim> trimsTo(Map<PieceKey, List<Extent>> chains, Map<PieceKey, Long> unchained) {
-        List<Payload.Trim> trims = new ArrayList<>();
-        for (Partition piece : term.state.partitions()) {
-            if (chains.get(PieceKey.of(piece)) instanceof List<Extent> chain) {
-                Span first = chain.getFirst().span();
-                if (first.baseOffset() > piece.startOffset()) {
-                    trims.add(new Payload.Trim(
+    private Payload.@Nullable Trim trimOf(
+            PieceKey key, Map<PieceKey, List<Extent>> chains, Map<PieceKey, Long> unchained) {
+        if (!(key.in(term.state) instanceof Partition piece)) {
+            return null;
+        }
+        if (chains.get(key) instanceof List<Extent> chain) {
+            Span first = chain.getFirst().span();
+            return first.baseOffset() > piece.startOffset()
+                    ? new Payload.Trim(
                             piece.id(),
                             first.baseOffset(),
                             first.bytesBefore(),
                             first.firstMillis(),
-                            first.firstEpoch()));
-                }
-            } else if (unchained.get(PieceKey.of(piece)) instanceof Long localStart) {
-                try {
-                    trims.add(TrimPoint.at(term.journal.replica(), piece.id(), localStart)
-                            .locate(term.journal.replica()));
-                } catch (IOException damaged) {
-                    throw new UncheckedIOException(damaged);
-                }
-            }
+                            first.firstEpoch())
+                    : null;
         }
-        return trims;
+        if (!piece.hasEvicted() || piece.localStart() != unchained.getOrDefault(key, -1L)) {
+            return null;
+        }
+        // The epoch of the last evicted message is the lowest that the next can have.
+        int epoch = Math.max(
+                piece.asSealedPiece(term.journal.id()).startEpoch(),
+                term.tiers().endOf(piece.id()).evicted().lastEpoch());
+        return new Payload.Trim(
+                piece.id(), piece.localStart(), piece.bytesEver() - piece.localBytes(), piece.oldestMillis(), epoch);
     }
 
     private CompletableFuture<Void> commit(List<Payload.Trim> trims) {
+        if (trims.isEmpty()) {
+            return completedFuture(null);
+        }
         List<Payload.Hole> holes = new ArrayList<>();
         for (Payload.Trim trim : trims) {
             long id = trim.partitionId();
