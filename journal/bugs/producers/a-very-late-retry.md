@@ -19,3 +19,7 @@ batch in flight, and kafkajs for up to 4,096 offsets.
 
 **What is left.** The search ends after those 16 MiB, and kafkajs has none in a long stretch. Going on would be right, but an application that replays old events would then wait for
 its whole partition to be read, and time out. Only an index by producer would serve both.
+
+**A retry over a day late, whose messages are all deleted,** is still stored twice. Refusing it was considered, and not built. Nothing is left of its producer, so only its timestamp could tell it from a new batch.
+Refusing every batch over a day old from a forgotten producer would fail any that replays old events. Keeping the greatest timestamp of the expired rows is narrower, and takes a field in the state and the handoff.
+It must also go by the wall clock, which the engine lacks, or one delayed job's timestamp would have the partition refuse idle producers until that time.
