@@ -107,7 +107,8 @@ class KafkajsFaultsTest {
 
         Map<String, Tally> tallies = tally(readCopies());
         tallies.forEach((kind, tally) -> System.out.println(setup + " " + kind + " " + tally));
-        // Only a figure, since kafkajs's consumer also ends if the node at which it is logging in happens to be stopped.
+        // Only a figure, since kafkajs's consumer also ends if the node at which it is logging in happens to be
+        // stopped.
         Files.readAllLines(outcomes).stream()
                 .filter(line -> line.startsWith("ended"))
                 .forEach(line -> System.out.println(setup + " the consumer " + line));
