@@ -68,8 +68,10 @@ class FragileWriterTest {
         cluster.runFor(ofSeconds(2));
         Runnable rollBack = cluster.backUpControllers();
         first.produce("plain").awaitAcknowledged();
-        cluster.runFor(ofSeconds(2));
+        cluster.runFor(ofSeconds(10));
 
+        // Only their saved catalogs must know, since a node that ran on would report the writer again.
+        cluster.nodes().forEach(node -> node.kill());
         rollBack.run();
         cluster.heal();
         cluster.runFor(ofSeconds(10));
