@@ -51,6 +51,7 @@ public final class SimulatedBucket implements Bucket {
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final NavigableMap<String, byte[]> hidden = new TreeMap<>();
     private final Map<String, byte[]> everPut = new TreeMap<>();
+    private final Map<String, Integer> readsToCut = new TreeMap<>();
     private final List<Runnable> latePuts = new ArrayList<>();
     private final Map<Fault, Double> faults = new EnumMap<>(Fault.class);
     private Consumer<String> beforeChanging = _ -> {};
@@ -88,6 +89,11 @@ public final class SimulatedBucket implements Bucket {
     /** GETs of these keys are denied from now on. */
     public void deny(Predicate<String> keys) {
         denied = keys;
+    }
+
+    /** So many of the next GETs of the key come back short. */
+    public void cutReads(String key, int count) {
+        readsToCut.put(key, count);
     }
 
     /** Listings leave these keys out from now on. */
@@ -206,6 +212,9 @@ public final class SimulatedBucket implements Bucket {
             byte[] object = objects.get(key);
             if (object == null) {
                 throw new BucketException(Reason.NO_SUCH_OBJECT, key + " doesn't exist");
+            }
+            if (readsToCut.computeIfPresent(key, (_, left) -> left > 0 ? left - 1 : null) != null) {
+                return ByteBuffer.allocate(0);
             }
             int from = (int) Math.min(position, object.length);
             if (strikes(Fault.WRONG_RANGE)) {

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.bucket.AtOnce;
 import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
@@ -53,6 +54,11 @@ final class MapRebuild {
     private final Map<PieceKey, Long> unchained = new TreeMap<>();
 
     private final Set<ObjectName> listed = new HashSet<>();
+
+    /** Those that gave no directory: runs, and objects that are damaged or whose reads were. */
+    private final List<FolderListing.Found> blanks = new ArrayList<>();
+
+    private FolderListing.@Nullable Found lastRead;
     private final BucketDamage damage;
     private final RivalExtents rivals;
     private final LostStarts lostStarts;
@@ -96,6 +102,7 @@ final class MapRebuild {
 
     private CompletableFuture<Void> rebuild(int oldGaps) {
         return FolderListing.forEachPage(term, _ -> true, this::readDirectories)
+                .thenCompose(_ -> readBlanksAgain())
                 .thenComposeAsync(_ -> chainSoundExtents(), term.bucket.worker())
                 .thenComposeAsync(
                         gaps -> {
@@ -166,10 +173,31 @@ final class MapRebuild {
                 objects,
                 DIRECTORIES_AT_ONCE,
                 term.bucket.worker(),
-                object -> object.directory(term).thenAccept(this::onFound));
+                object -> object.directory(term).thenAccept(extents -> onFound(object, extents)));
     }
 
-    private synchronized void onFound(List<Extent> extents) {
+    /**
+     * A sound object that is passed over would leave a damaged one without a rival, and so unread. So each blank gets another try, which
+     * counts only if an object that was read before can still be read after it.
+     */
+    private CompletableFuture<Void> readBlanksAgain() {
+        List<FolderListing.Found> again = List.copyOf(blanks);
+        if (again.isEmpty() || !(lastRead instanceof FolderListing.Found witness)) {
+            return completedFuture(null);
+        }
+        return readDirectories(again).thenCompose(_ -> witness.directory(term)).thenAccept(extents -> {
+            if (extents.isEmpty()) {
+                throw new MapDamagedException("the bucket no longer gives back " + witness.name());
+            }
+        });
+    }
+
+    private synchronized void onFound(FolderListing.Found object, List<Extent> extents) {
+        if (extents.isEmpty()) {
+            blanks.add(object);
+        } else {
+            lastRead = object;
+        }
         extents.forEach(extent ->
                 found.computeIfAbsent(extent.piece(), _ -> new ArrayList<>()).add(extent));
     }

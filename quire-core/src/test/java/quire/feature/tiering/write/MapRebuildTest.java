@@ -98,6 +98,25 @@ class MapRebuildTest {
     }
 
     @Test
+    void anOriginalWhoseDirectoryCouldNotBeReadForAMomentIsNotDisplaced() {
+        Topic topic = leader.createTopic(2, Duration.ofDays(7));
+        long bulk = evictBesideBulk(topic, 1);
+        String original = leader.extentsOf(topic.partitionId(0))
+                .getFirst()
+                .place()
+                .object()
+                .key();
+        garbleTheNextObjectAndLoseTheMap(() -> leader.bucket.cutReads(original, 3));
+        leader.commit(new Payload.DeletePartitions(List.of(bulk)));
+        for (int minute = 0; minute < 24 * 60 && leader.tiers().rebuiltPosition() == 0; minute++) {
+            leader.runFor(Duration.ofMinutes(1));
+        }
+
+        assertThat(leader.tiers().rebuiltPosition()).isPositive();
+        leader.assertAllIsInTheBucket(topic.partitionId(0));
+    }
+
+    @Test
     void anOrphanThatTheBucketRefusesToShowStays() {
         Topic topic = leader.createTopic(2, Duration.ofDays(7));
         Set<String> originals = takeARejectedRewriteUnread(topic, 1);
