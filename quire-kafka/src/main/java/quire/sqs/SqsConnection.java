@@ -196,6 +196,9 @@ final class SqsConnection extends ChannelInboundHandlerAdapter {
                 // An unauthenticated connection is ended if it sends much.
                 read(tenancy != null);
                 var _ = socket.loop().after(LINGER_MILLIS, channel::close);
+            } else {
+                // A request that was refused while it waited has left reading paused.
+                read(true);
             }
         });
     }

@@ -2,8 +2,10 @@ package quire.system.sqs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -107,6 +109,23 @@ class SqsAdmissionTest {
             assertThat(threads.invokeAll(sends).stream().map(Future::resultNow).filter(status -> status == 200))
                     .hasSizeBetween(1, 6);
         }
+    }
+
+    @Test
+    void aConnectionWhoseSendWasThrottledIsNotLeftUnread() throws IOException {
+        BareSqsClient sqs = connect(newTenant("deep"));
+        SECURITY.quire("tenant", "quota", "deep", "bytes-in=1000").checked();
+        sqs.call("CreateQueue", "{\"QueueName\":\"jobs\"}").checked();
+        sqs.call("SendMessage", message(60_000)).checked();
+        assertThat(sqs.call("SendMessage", message(17_000)).body()).contains("RequestThrottled");
+
+        // The node hangs up instead if the refused body hadn't all come with its head.
+        assertThat(catchThrowable(() -> sqs.call("ListQueues", "{}").checked()))
+                .satisfiesAnyOf(
+                        failure -> assertThat(failure).isNull(),
+                        failure -> assertThat(failure)
+                                .isInstanceOf(IOException.class)
+                                .isNotInstanceOf(SocketTimeoutException.class));
     }
 
     @Test
