@@ -72,11 +72,11 @@ public record AccountRoutes(NodeView node, UsageRoutes usage, TenantInventories 
 
     /** It takes the right that usage does. */
     public Response use(Request request) {
-        return Response.json(new QuotaSurvey(node, tenantOf(request, AclOperation.DESCRIBE_CONFIGS)).ofCluster());
+        return Response.json(new QuotaSurvey(node, requireKnown(tenantOf(request, AclOperation.DESCRIBE_CONFIGS))).ofCluster());
     }
 
     public Response metrics(Request request) {
-        String tenant = tenantOf(request);
+        String tenant = requireKnown(tenantOf(request));
         // A right may just have been taken away.
         var _ = node.syncedCatalog();
         try (LargeReads.Turn turn = largeScrapes.turnFor(request.pass().caller().tenant())) {
@@ -89,17 +89,19 @@ public record AccountRoutes(NodeView node, UsageRoutes usage, TenantInventories 
     public Response bills(Request request) {
         String tenant = tenantOf(request, AclOperation.DESCRIBE_CONFIGS);
         HourlyReport report = usage.bills(BillQuery.of(request));
-        return Response.json(new HourlyReport(
-                report.from(),
-                report.bills().stream()
-                        .filter(bill -> bill.tenant().equals(tenant))
-                        .toList(),
-                report.gaps()));
+        var bills = report.bills().stream()
+                .filter(bill -> bill.tenant().equals(tenant))
+                .toList();
+        if (bills.isEmpty()) {
+            // A deleted tenant may have some.
+            requireKnown(tenant);
+        }
+        return Response.json(new HourlyReport(report.from(), bills, report.gaps()));
     }
 
     /** A restricted login sees only its own, since others' name what it may not describe. */
     public Response refusals(Request request) {
-        String tenant = tenantOf(request);
+        String tenant = requireKnown(tenantOf(request));
         Caller caller = request.pass().caller();
         long id = node.broker().cluster().catalog().tenants().idOf(tenant).value();
         return Response.json(new NodeSurvey(node, Duration.ofSeconds(3))
@@ -148,6 +150,14 @@ public record AccountRoutes(NodeView node, UsageRoutes usage, TenantInventories 
         }
         request.pass().audit("ShowAccessKey " + name, "done");
         return Response.json(keys.of(login));
+    }
+
+    /** Zeros would hide an operator's typo. While authentication is off, any name is a tenant's. */
+    private String requireKnown(String tenant) {
+        if (node.tls() != null && !TenantReport.exists(tenant, node.broker().cluster().catalog())) {
+            TenantReport.requireExisting(tenant, node.syncedCatalog());
+        }
+        return tenant;
     }
 
     private static String tenantOf(Request request, AclOperation... needed) {

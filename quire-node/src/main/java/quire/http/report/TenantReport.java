@@ -67,12 +67,20 @@ public record TenantReport(
         FULL
     }
 
-    public static TenantReport of(String name, Catalog catalog) {
-        Tenant row = catalog.tenants().named(name);
-        List<Topic> topics = catalog.topicsOf(name);
-        if (row == null && topics.isEmpty() && !name.equals(Tenant.DEFAULTS)) {
+    public static boolean exists(String name, Catalog catalog) {
+        return catalog.tenants().named(name) != null || !catalog.topicsOf(name).isEmpty() || name.equals(Tenant.DEFAULTS);
+    }
+
+    public static void requireExisting(String name, Catalog catalog) {
+        if (!exists(name, catalog)) {
             throw new ApiException(ApiException.NOT_FOUND, "there is no tenant " + name);
         }
+    }
+
+    public static TenantReport of(String name, Catalog catalog) {
+        requireExisting(name, catalog);
+        Tenant row = catalog.tenants().named(name);
+        List<Topic> topics = catalog.topicsOf(name);
         var quotas = new TreeMap<String, Long>();
         for (Quota quota : Quota.values()) {
             boolean builtIn = name.equals(Tenant.DEFAULTS)

@@ -272,6 +272,21 @@ class NewTenantTest {
                 () -> SECURITY.quire("queue", "list", "grower.").checked().contains("<=1"));
     }
 
+    @Test
+    void anOperatorWhoMisspellsATenantIsShownNoZeros() {
+        signUp("idle");
+        String bills = "account/bills?from=2026-01-01T00:00:00Z&to=2026-01-02T00:00:00Z&";
+        for (String path : List.of("account/use?", "account/refusals?", "metrics?", bills)) {
+            assertThat(call(path + "tenant=idle", SECURITY.operator, null).statusCode())
+                    .as(path)
+                    .isEqualTo(200);
+            assertThat(call(path + "tenant=idel", SECURITY.operator, null))
+                    .as(path)
+                    .returns(404, HttpResponse::statusCode)
+                    .returns("there is no tenant idel\n", HttpResponse::body);
+        }
+    }
+
     /** As docs/reference/http.md says. */
     private static ClientLogin signUp(String name) {
         assertThat(call(
