@@ -1,15 +1,16 @@
 package quire.sqs;
 
 import java.util.OptionalInt;
+import quire.model.metadata.SqsSettings;
 import quire.model.metadata.Topic;
 
 /** The numeric attributes that a queue can be given, with SQS's limits, and the settings of its topic that hold them. */
 enum QueueAttribute {
-    DELAY("DelaySeconds", "sqs.delay.seconds", 0, 0, 900),
+    DELAY("DelaySeconds", SqsSettings.DELAY_SECONDS, 0, 0, 900),
     MAX_MESSAGE_BYTES("MaximumMessageSize", "sqs.max.message.bytes", 1 << 20, 1024, 1 << 20),
     RETENTION("MessageRetentionPeriod", Topic.RETENTION_MS, 4 * 86_400, 60, 14 * 86_400),
     WAIT("ReceiveMessageWaitTimeSeconds", "sqs.wait.seconds", 0, 0, 20),
-    VISIBILITY("VisibilityTimeout", "sqs.visibility.seconds", 30, 0, 12 * 3600);
+    VISIBILITY("VisibilityTimeout", SqsSettings.VISIBILITY_SECONDS, SqsSettings.USUAL_VISIBILITY_SECONDS, 0, 12 * 3600);
 
     final String sqsName;
     final String setting;

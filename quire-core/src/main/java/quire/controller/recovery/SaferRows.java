@@ -17,6 +17,7 @@ import quire.model.metadata.ForgottenTopics;
 import quire.model.metadata.GroupSettings;
 import quire.model.metadata.MetadataPosition;
 import quire.model.metadata.Quota;
+import quire.model.metadata.SqsSettings;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.TenantAcls;
 import quire.model.metadata.Topic;
@@ -167,6 +168,7 @@ final class SaferRows {
         }
         long retentionMillis = ours.withSettings(settings).retentionMillis();
         settings.putAll(ours.cleanup().changesToKeepAllOf(theirs.cleanup(), retentionMillis));
+        settings.putAll(SqsSettings.changesToBeAsSafe(ours.settings(), theirs.settings()));
         Topic safer = ours.withSettings(settings);
         if (!settings.equals(ours.settings())) {
             LOG.warn("Topic {} also keeps what it kept in the lost metadata, so its settings are {}", ours, settings);

@@ -2,6 +2,7 @@ package quire.feature.queues;
 
 import quire.feature.queues.delivery.QueueSettings;
 import quire.model.metadata.Catalog;
+import quire.model.metadata.SqsSettings;
 import quire.model.metadata.Topic;
 
 /** An SQS queue is a topic of one partition with these settings. Its row in that partition has the topic's name for a group. */
@@ -9,10 +10,8 @@ public final class SqsTopics {
     public static final String TYPE = "sqs.type";
     public static final String STANDARD = "standard";
 
-    /** The full name of another queue's topic. */
-    public static final String DEAD_LETTER_TOPIC = "sqs.dead.letter.topic";
-
-    public static final String MAX_RECEIVES = "sqs.max.receives";
+    public static final String DEAD_LETTER_TOPIC = SqsSettings.DEAD_LETTER_TOPIC;
+    public static final String MAX_RECEIVES = SqsSettings.MAX_RECEIVES;
 
     private SqsTopics() {}
 

@@ -28,6 +28,7 @@ import quire.model.metadata.Tenant;
 import quire.model.metadata.TenantCommand;
 import quire.model.metadata.TenantId;
 import quire.model.metadata.Tenants;
+import quire.model.metadata.SqsSettings;
 import quire.model.metadata.Topic;
 import quire.protocol.ControlMessage;
 import quire.simulator.Bills;
@@ -136,6 +137,39 @@ class OldCatalogTest {
 
         var groups = cluster.activeController().broker().cluster().catalog().groups();
         assertThat(groups.of("acme.workers").values()).isEqualTo(settings);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anSqsQueueKeepsTheSaferOfEachOfItsAttributes(Loss loss) {
+        var safer = Map.of(
+                SqsSettings.DELAY_SECONDS,
+                "600",
+                SqsSettings.VISIBILITY_SECONDS,
+                "3600",
+                SqsSettings.DEAD_LETTER_TOPIC,
+                "acme.failed",
+                SqsSettings.MAX_RECEIVES,
+                "20");
+        var riskier = Map.of(
+                SqsSettings.VISIBILITY_SECONDS, "5", SqsSettings.DEAD_LETTER_TOPIC, "acme.failed", SqsSettings.MAX_RECEIVES, "1");
+        Topic bare = cluster.createPartition("acme.bare").topic();
+        Topic raised = cluster.createTopic("acme.raised", 1, riskier).getFirst().topic();
+        Topic lowered = cluster.createTopic("acme.lowered", 1, safer).getFirst().topic();
+        Runnable rollBack = cluster.backUpControllers();
+        order(new AdminCommand.ConfigureTopic(bare.number(), safer, List.of()));
+        order(new AdminCommand.ConfigureTopic(raised.number(), safer, List.of()));
+        order(new AdminCommand.ConfigureTopic(lowered.number(), riskier, List.of(SqsSettings.DELAY_SECONDS)));
+        cluster.runFor(ofSeconds(30));
+
+        suffer(loss, rollBack);
+
+        var catalog = cluster.activeController().broker().cluster().catalog();
+        for (Topic queue : List.of(bare, raised, lowered)) {
+            assertThat(requireNonNull(catalog.topic(queue.number())).settings())
+                    .as(queue.name())
+                    .containsAllEntriesOf(safer);
+        }
     }
 
     @ParameterizedTest
