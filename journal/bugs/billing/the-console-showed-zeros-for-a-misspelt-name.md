@@ -1,5 +1,5 @@
 # The console's routes showed zeros for a misspelt tenant
-<!-- index: Clients, groups and tenants | an operator's typo got an empty bill, no use and no metrics, with status 200 -->
+<!-- index: Bills and quotas | an operator's typo got an empty bill, no use and no metrics, with status 200 -->
 
 **Found by** [trying earlier bugs through the console](../../experiments/earlier-bugs-through-sqs.md).
 

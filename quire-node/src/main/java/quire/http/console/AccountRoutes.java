@@ -72,7 +72,8 @@ public record AccountRoutes(NodeView node, UsageRoutes usage, TenantInventories 
 
     /** It takes the right that usage does. */
     public Response use(Request request) {
-        return Response.json(new QuotaSurvey(node, requireKnown(tenantOf(request, AclOperation.DESCRIBE_CONFIGS))).ofCluster());
+        return Response.json(
+                new QuotaSurvey(node, requireKnown(tenantOf(request, AclOperation.DESCRIBE_CONFIGS))).ofCluster());
     }
 
     public Response metrics(Request request) {
@@ -154,7 +155,8 @@ public record AccountRoutes(NodeView node, UsageRoutes usage, TenantInventories 
 
     /** Zeros would hide an operator's typo. While authentication is off, any name is a tenant's. */
     private String requireKnown(String tenant) {
-        if (node.tls() != null && !TenantReport.exists(tenant, node.broker().cluster().catalog())) {
+        if (node.tls() != null
+                && !TenantReport.exists(tenant, node.broker().cluster().catalog())) {
             TenantReport.requireExisting(tenant, node.syncedCatalog());
         }
         return tenant;

@@ -68,7 +68,9 @@ public record TenantReport(
     }
 
     public static boolean exists(String name, Catalog catalog) {
-        return catalog.tenants().named(name) != null || !catalog.topicsOf(name).isEmpty() || name.equals(Tenant.DEFAULTS);
+        return catalog.tenants().named(name) != null
+                || !catalog.topicsOf(name).isEmpty()
+                || name.equals(Tenant.DEFAULTS);
     }
 
     public static void requireExisting(String name, Catalog catalog) {

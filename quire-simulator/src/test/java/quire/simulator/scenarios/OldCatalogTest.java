@@ -24,11 +24,11 @@ import quire.model.metadata.CleanupPolicy;
 import quire.model.metadata.GroupSettings;
 import quire.model.metadata.Login;
 import quire.model.metadata.Quota;
+import quire.model.metadata.SqsSettings;
 import quire.model.metadata.Tenant;
 import quire.model.metadata.TenantCommand;
 import quire.model.metadata.TenantId;
 import quire.model.metadata.Tenants;
-import quire.model.metadata.SqsSettings;
 import quire.model.metadata.Topic;
 import quire.protocol.ControlMessage;
 import quire.simulator.Bills;
@@ -152,7 +152,12 @@ class OldCatalogTest {
                 SqsSettings.MAX_RECEIVES,
                 "20");
         var riskier = Map.of(
-                SqsSettings.VISIBILITY_SECONDS, "5", SqsSettings.DEAD_LETTER_TOPIC, "acme.failed", SqsSettings.MAX_RECEIVES, "1");
+                SqsSettings.VISIBILITY_SECONDS,
+                "5",
+                SqsSettings.DEAD_LETTER_TOPIC,
+                "acme.failed",
+                SqsSettings.MAX_RECEIVES,
+                "1");
         Topic bare = cluster.createPartition("acme.bare").topic();
         Topic raised = cluster.createTopic("acme.raised", 1, riskier).getFirst().topic();
         Topic lowered = cluster.createTopic("acme.lowered", 1, safer).getFirst().topic();
