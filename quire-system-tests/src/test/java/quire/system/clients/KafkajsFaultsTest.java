@@ -240,9 +240,9 @@ class KafkajsFaultsTest {
                         records = consumer.poll(Duration.ofMillis(500))) {
                     records.forEach(record -> copies.merge(record.value(), 1, Integer::sum));
                 }
-                return partitions.stream()
-                        .allMatch(each ->
-                                consumer.position(each) >= ends.get(each).offset());
+                return ends.entrySet().stream()
+                        .allMatch(end -> consumer.position(end.getKey())
+                                >= end.getValue().offset());
             });
         }
         return copies;
