@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -84,6 +85,25 @@ class TieringAfterALossTest extends TieringStory {
                         .toArray(String[]::new));
         cluster.runFor(ofSeconds(10));
         assertThat(warnings()).noneMatch(warning -> warning.contains("map") || warning.contains("damaged"));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FLIPPED_BIT", "KEY_UNLISTED"})
+    void aBadSpellOfTheBucketAfterALossGivesNothingUp(Fault fault) {
+        List<String> texts = orders.fill(200);
+        awaitEvicted();
+        cluster.runFor(ofSeconds(3));
+        c.kill();
+        orders.awaitInSync(a, b);
+        goOnFromC();
+        bucket.inject(fault, 1);
+        watch.spoil(tiers().map().runs().getFirst().object().key(), false);
+        cluster.runFor(ofSeconds(120));
+
+        bucket.heal();
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(orders.consumeAll()).isEqualTo(texts);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package quire.feature.tiering.write;
 
+import quire.feature.tiering.bucket.PrefixOwner;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
@@ -40,6 +41,11 @@ record LostStarts(LeaderTerm term) {
                 && term.service.node.cluster().acceptedLosses().holdsDeletions();
     }
 
+    /** The lost entries can't have deleted what was written after them. Any thread may ask. */
+    boolean precedesLoss(Partition piece) {
+        return piece.lastEpoch() - piece.piece().epochShift() < term.lossEpochAtStart;
+    }
+
     /** @param needed by the map, for evicted messages. It is emptied of those that the bucket lists */
     CompletableFuture<Boolean> isAnyGone(Set<ObjectName> needed) {
         var isGone = new AtomicBoolean();
@@ -69,14 +75,20 @@ record LostStarts(LeaderTerm term) {
     CompletableFuture<Void> giveUpAllBefore(Map<PieceKey, List<Extent>> chains, Map<PieceKey, Long> unchained) {
         List<PieceKey> pieces = Stream.concat(chains.keySet().stream(), unchained.keySet().stream())
                 .toList();
-        return term.forEach(
+        return PrefixOwner.isMarkedBy(term.bucket.bucket(), term.clusterId())
+                .thenAccept(isListed -> {
+                    if (!isListed) {
+                        throw new MapDamagedException("the bucket doesn't list even the cluster's own mark");
+                    }
+                })
+                .thenCompose(_ -> term.forEach(
                 pieces.stream().gather(Gatherers.windowFixed(PIECES_AT_ONCE)).toList(),
                 some -> completedFuture(some)
                         .thenComposeAsync(
                                 _ -> commit(some.stream()
                                         .flatMap(key -> Stream.ofNullable(trimOf(key, chains, unchained)))
                                         .toList()),
-                                term.engine));
+                                term.engine)));
     }
 
     private Payload.@Nullable Trim trimOf(

@@ -64,6 +64,7 @@ final class MapRebuild {
     private final LostStarts lostStarts;
     private long storedBytes;
     private long unfoundOffsets;
+    private boolean areGapsFromALoss;
 
     MapRebuild(LeaderTerm term, BucketDamage damage) {
         this.term = term;
@@ -94,33 +95,34 @@ final class MapRebuild {
                         })
                         .thenCompose(_ -> needed.isEmpty() ? completedFuture(false) : lostStarts.isAnyGone(needed))
                         .thenApply(
-                                isAnyGone -> isAnyGone || (followsLoss && gaps.count() > 0) ? UNUSABLE : gaps.count()))
+                                isAnyGone -> isAnyGone ? UNUSABLE : gaps.count()))
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof MapDamagedException
                         ? completedFuture(UNUSABLE)
                         : WatchedFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Void> rebuild(int oldGaps) {
+        long damagedReads = term.bucket.traffic().damagedReads();
         return FolderListing.forEachPage(term, _ -> true, this::readDirectories)
                 .thenCompose(_ -> readBlanksAgain())
                 .thenComposeAsync(_ -> chainSoundExtents(), term.bucket.worker())
                 .thenComposeAsync(
                         gaps -> {
-                            boolean isSure = gaps.count() == 0 || mayHaveGaps();
-                            if (isSure && gaps.count() > 0 && lostStarts.arePossible()) {
+                            boolean isSure = gaps.count() == 0 || damage.confirmsUnfound(unfoundOffsets, listed);
+                            // An object that came back garbled isn't gone.
+                            if (isSure
+                                    && gaps.count() > 0
+                                    && areGapsFromALoss
+                                    && term.bucket.traffic().damagedReads() == damagedReads) {
                                 return lostStarts
                                         .giveUpAllBefore(chains, unchained)
                                         .thenComposeAsync(_ -> commit(), term.engine);
                             }
-                            CompletableFuture<Void> made =
-                                    isSure && gaps.count() < oldGaps ? commit() : completedFuture(null);
+                            boolean isBetter = isSure && gaps.count() < oldGaps && (gaps.count() == 0 || !chains.isEmpty());
+                            CompletableFuture<Void> made = isBetter ? commit() : completedFuture(null);
                             return made.thenRun(gaps::requireNone);
                         },
                         term.engine);
-    }
-
-    private boolean mayHaveGaps() {
-        return damage.confirmsUnfound(unfoundOffsets, listed) && (!chains.isEmpty() || lostStarts.arePossible());
     }
 
     private CompletableFuture<MapGaps> chainSoundExtents() {
@@ -143,6 +145,7 @@ final class MapRebuild {
         chains.clear();
         unchained.clear();
         unfoundOffsets = 0;
+        areGapsFromALoss = lostStarts.arePossible();
         term.state.partitions().stream().filter(Partition::hasEvicted).forEach(this::chain);
         var gaps = new MapGaps(term);
         chains.values().forEach(chain -> chain.forEach(gaps::onListed));
@@ -226,7 +229,9 @@ final class MapRebuild {
             byEnd.merge(extent.span().endOffset(), new Link(extent, from), BinaryOperator.maxBy(byWorth));
         });
         Link last = byEnd.tailMap(localStart).values().stream().max(byWorth).orElse(null);
-        unfoundOffsets += (last == null ? localStart : last.chainedFrom()) - start;
+        long unfound = (last == null ? localStart : last.chainedFrom()) - start;
+        unfoundOffsets += unfound;
+        areGapsFromALoss &= unfound == 0 || lostStarts.precedesLoss(piece);
         List<Extent> chain = new ArrayList<>();
         for (Link link = last;
                 link != null;
