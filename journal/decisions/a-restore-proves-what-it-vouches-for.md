@@ -31,6 +31,7 @@ Every acknowledged message from before the stated time must be read back, unless
 Another was that any piece which a journal has dropped may be a sealed piece's unseen successor. Seed 113 of `RestorePlanTest` then named a sound table, so a drop counts only in a journal where no manifest shows the partition.
 
 Once other changes had shifted its timing, seed 34 deleted a topic whose every backup of the catalog was damaged. With no catalog from the stated time, and removals that aren't all listed, the plan now says that a topic may have been deleted.
+And seed 620 deleted records after their journal's backup, and then moved the partition. The new journal's backup had the later start, but no manifest listed a removal, so nothing was compared. A start that two manifests disagree on now counts as one.
 
 ## What isn't proved
 

@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.feature.tiering.SimulatedBucket.Fault;
 import quire.feature.tiering.state.Tiers;

@@ -97,6 +97,11 @@ final class RemovalSearch {
         }
     }
 
+    /** A journal may have trimmed a partition after its own backup, and then handed it to one whose backup shows that but lists no removal. */
+    void onAllAdded() {
+        partitions.topicsTrimmedElsewhere().forEach(number -> removedMillis.put(number, Long.MAX_VALUE));
+    }
+
     private static PieceKey keyOf(SavedPiece saved) {
         return new PieceKey(saved.id(), saved.bornMillis());
     }

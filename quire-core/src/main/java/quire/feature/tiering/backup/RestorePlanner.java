@@ -104,6 +104,7 @@ final class RestorePlanner {
         catalog.restoration().sources().forEach(this::checkHeirsOf);
         List<JournalKind> journals = journals();
         errand.forEachJournal(journals.size(), this::check, this::add);
+        removals.onAllAdded();
         List<String> removed = new ArrayList<>();
         if (!removals.listsAllSince(statedMillis())) {
             // A change of controller can look just the same, so that is no reason to refuse.

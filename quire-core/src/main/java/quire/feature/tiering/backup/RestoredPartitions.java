@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.backup.BackupFolder.Found;
 import quire.feature.tiering.backup.SavedTopics.Kept;
@@ -96,6 +97,15 @@ final class RestoredPartitions {
                 .gaps()
                 .skipBack(Objects.requireNonNullElse(saved.piece().oldestRetained(), saved.extent())
                         .startOffset());
+    }
+
+    /** The numbers of the topics with a partition that starts later than another journal's manifest has it. */
+    LongStream topicsTrimmedElsewhere() {
+        return held.entrySet().stream()
+                .filter(piece -> latestOf(piece.getKey().partitionId) instanceof Latest latest
+                        && latest.startOffset > piece.getValue().startOffset()
+                        && latest.own.journal() != piece.getKey().journal)
+                .mapToLong(piece -> Topic.numberOf(piece.getKey().partitionId));
     }
 
     /** Null if no manifest has any piece of it. */

@@ -1,6 +1,5 @@
 package quire.feature.tiering.write;
 
-import quire.feature.tiering.bucket.PrefixOwner;
 import static quire.model.WatchedFuture.completedFuture;
 import static quire.model.WatchedFuture.failedFuture;
 
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.feature.tiering.bucket.Failures;
+import quire.feature.tiering.bucket.PrefixOwner;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.PieceKey;
@@ -75,20 +75,22 @@ record LostStarts(LeaderTerm term) {
     CompletableFuture<Void> giveUpAllBefore(Map<PieceKey, List<Extent>> chains, Map<PieceKey, Long> unchained) {
         List<PieceKey> pieces = Stream.concat(chains.keySet().stream(), unchained.keySet().stream())
                 .toList();
-        return PrefixOwner.isMarkedBy(term.bucket.bucket(), term.clusterId())
-                .thenAccept(isListed -> {
-                    if (!isListed) {
+        return PrefixOwner.owners(term.bucket.bucket())
+                .thenAccept(owners -> {
+                    if (owners.isEmpty()) {
                         throw new MapDamagedException("the bucket doesn't list even the cluster's own mark");
                     }
                 })
                 .thenCompose(_ -> term.forEach(
-                pieces.stream().gather(Gatherers.windowFixed(PIECES_AT_ONCE)).toList(),
-                some -> completedFuture(some)
-                        .thenComposeAsync(
-                                _ -> commit(some.stream()
-                                        .flatMap(key -> Stream.ofNullable(trimOf(key, chains, unchained)))
-                                        .toList()),
-                                term.engine)));
+                        pieces.stream()
+                                .gather(Gatherers.windowFixed(PIECES_AT_ONCE))
+                                .toList(),
+                        some -> completedFuture(some)
+                                .thenComposeAsync(
+                                        _ -> commit(some.stream()
+                                                .flatMap(key -> Stream.ofNullable(trimOf(key, chains, unchained)))
+                                                .toList()),
+                                        term.engine)));
     }
 
     private Payload.@Nullable Trim trimOf(

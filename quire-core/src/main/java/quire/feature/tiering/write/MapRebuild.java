@@ -94,8 +94,7 @@ final class MapRebuild {
                             }
                         })
                         .thenCompose(_ -> needed.isEmpty() ? completedFuture(false) : lostStarts.isAnyGone(needed))
-                        .thenApply(
-                                isAnyGone -> isAnyGone ? UNUSABLE : gaps.count()))
+                        .thenApply(isAnyGone -> isAnyGone ? UNUSABLE : gaps.count()))
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof MapDamagedException
                         ? completedFuture(UNUSABLE)
                         : WatchedFuture.failedFuture(failure));
@@ -118,7 +117,8 @@ final class MapRebuild {
                                         .giveUpAllBefore(chains, unchained)
                                         .thenComposeAsync(_ -> commit(), term.engine);
                             }
-                            boolean isBetter = isSure && gaps.count() < oldGaps && (gaps.count() == 0 || !chains.isEmpty());
+                            boolean isBetter =
+                                    isSure && gaps.count() < oldGaps && (gaps.count() == 0 || !chains.isEmpty());
                             CompletableFuture<Void> made = isBetter ? commit() : completedFuture(null);
                             return made.thenRun(gaps::requireNone);
                         },
