@@ -49,6 +49,7 @@ Each row is one run, on four cores that two or three clusters shared. Repeats of
 | | a door, with TLS | 34 | 1,031,760 | 0 | 15 | 19 | 29 | 22,030 | **ended** |
 | Aliases at every replica | `n1` to `n3` | 34 | 1,190,304 | 0 | 554 | 333 | 248 | 31,695 | went on |
 | | a door, with TLS | 34 | 1,028,172 | 0 | 21 | 9 | 18 | 21,117 | went on |
+| | addresses | 34 | 1,140,180 | 0 | 11 | 0 | 32 | 77 | went on |
 
 - **The first aliases were listed only at the leader.** One went when its journal returned to its preferred node, while the consumer was logging in there, and that ended the consumer. So they are now listed at every replica.
   For the same reason, after any node's start all nodes list what that one uses.

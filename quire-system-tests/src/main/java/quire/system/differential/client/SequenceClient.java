@@ -244,11 +244,12 @@ public final class SequenceClient implements AutoCloseable {
 
     private Pipe.Outgoing bind(RequestStep request, int lane) {
         var body = new Binder(namespace, memory, service.replicationFactor(), request, lane).bind();
-        return new Pipe.Outgoing(
-                request.api(),
-                request.version(),
-                request.body().path("memberId").asText("client"),
-                body);
+        // Under most client ids, Metadata in version 6 passes for kafkajs's, which is shown aliases of new leaders on
+        // purpose.
+        String clientId = request.api() == ApiKeys.METADATA
+                ? "kafka-python"
+                : request.body().path("memberId").asText("client");
+        return new Pipe.Outgoing(request.api(), request.version(), clientId, body);
     }
 
     private Pipe own() {
