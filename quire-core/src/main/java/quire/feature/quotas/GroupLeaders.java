@@ -5,6 +5,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.quotas.QuotaMessage.JournalEpoch;
@@ -16,8 +18,8 @@ import quire.model.metadata.Topic;
 final class GroupLeaders {
     private final SortedMap<Integer, JournalRow> rows = new TreeMap<>();
 
-    /** By journal that may not be loaded yet, the last node that had loaded it, or nobody if this node can't tell. */
-    private final SortedMap<Integer, Integer> formerLeaders = new TreeMap<>();
+    /** By journal that may not be loaded yet, the nodes that may have loaded it last. Nobody is among them if this node can't tell. */
+    private final SortedMap<Integer, Set<Integer>> formerLeaders = new TreeMap<>();
 
     private @Nullable Topic shards;
     private int[] journals = {};
@@ -40,11 +42,19 @@ final class GroupLeaders {
             JournalRow row = cluster.topology().journal(journal);
             JournalRow before = rows.put(journal, row);
             if (before == null || before.epoch() != row.epoch()) {
-                formerLeaders.putIfAbsent(journal, before == null ? JournalRow.NOBODY : before.leader());
+                noteFormerLeader(journal, before == null ? JournalRow.NOBODY : before.leader());
                 hasChanged = true;
             }
         }
         return hasChanged;
+    }
+
+    /** A leader may have loaded the journal and told of its groups, though it never came to say that it had told of all. */
+    private void noteFormerLeader(int journal, int node) {
+        Set<Integer> known = formerLeaders.computeIfAbsent(journal, _ -> new TreeSet<>());
+        if (known.isEmpty() || node != JournalRow.NOBODY) {
+            known.add(node);
+        }
     }
 
     /** Nobody if that epoch has ended, has no leader, or hasn't begun as far as this node knows. */
@@ -74,7 +84,7 @@ final class GroupLeaders {
 
     /** The nodes that last spoke for those journals. */
     Set<Integer> formerLeaders() {
-        return Set.copyOf(formerLeaders.values());
+        return formerLeaders.values().stream().flatMap(Set::stream).collect(Collectors.toCollection(TreeSet::new));
     }
 
     void noteLoaded(int journal) {
