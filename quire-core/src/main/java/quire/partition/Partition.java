@@ -116,18 +116,6 @@ public final class Partition implements PieceView {
                 lastEpoch);
     }
 
-    /** Records what a trim takes as lost, so that a consumer there goes on with the next message. */
-    public Payload.Hole holeBefore(Payload.Trim trim, int journal) {
-        return new Payload.Hole(
-                id(),
-                asSealedPiece(journal)
-                        .cutAt(
-                                trim.startOffset(),
-                                bytesEver() - trim.bytesBefore(),
-                                trim.oldestMillis(),
-                                trim.startEpoch()));
-    }
-
     /** Any thread may read it. */
     @Override
     public Piece piece() {

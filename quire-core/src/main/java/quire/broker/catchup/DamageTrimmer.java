@@ -22,6 +22,7 @@ import quire.model.PieceIds;
 import quire.model.entry.BatchInfo;
 import quire.model.entry.CommittedBatch;
 import quire.model.entry.Payload;
+import quire.model.entry.SealedPiece;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Topic;
 import quire.partition.JournalState;
@@ -230,7 +231,13 @@ public final class DamageTrimmer {
             long id = trim.partitionId();
             logLoss(id, journal.replica().state().startOffset(id), trim.startOffset());
             if (holdsMessages(id) && journal.replica().state().partition(id) instanceof Partition held) {
-                log.appendEvenIfClosed(new Payload.RecordHoles(List.of(held.holeBefore(trim, journal.id()))));
+                SealedPiece survivor = held.asSealedPiece(journal.id())
+                        .cutAt(
+                                trim.startOffset(),
+                                held.bytesEver() - trim.bytesBefore(),
+                                trim.oldestMillis(),
+                                trim.startEpoch());
+                log.appendEvenIfClosed(new Payload.RecordHoles(List.of(new Payload.Hole(id, survivor))));
             }
             // One does nothing. Which one depends on a seal that may be among the uncommitted entries.
             log.appendEvenIfClosed(new Payload.Trims(List.of(trim)));

@@ -11,7 +11,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.tiering.SimulatedBucket.Fault;
+import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.state.Tiers;
 import quire.model.metadata.AdminCommand;
 
@@ -60,10 +62,34 @@ class TieringAfterALossTest extends TieringStory {
         assertThat(warnings()).isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Nothing tells a deleted object from one that may come back",
+            withExceptions = AssertionError.class)
+    void consumersGetPastEvictedMessagesThatTheLostEntriesHadDeleted() {
+        List<String> texts = orders.fill(200);
+        loseADeletion(100, false);
+
+        await(() -> state().startOffset(orders.id()) > 0 && tiers().rebuiltPosition() > 0, ofSeconds(60));
+
+        assertServes(texts.subList(100, 200));
+    }
+
     @ParameterizedTest
     @CsvSource({"100, false", "100, true", "200, true"})
-    void consumersGetPastEvictedMessagesThatTheLostEntriesHadDeleted(int deleted, boolean areRunsGoneToo) {
+    void deletingRecordsUpToTheEndOfTheMissingObjectsEndsTheWait(int deleted, boolean areRunsGoneToo) {
         List<String> texts = orders.fill(200);
+        int end = loseADeletion(deleted, areRunsGoneToo);
+        cluster.runFor(ofSeconds(60));
+
+        cluster.await(orders.trimVia(orders.leader(), end));
+        cluster.runFor(ofSeconds(60));
+
+        assertServes(texts.subList(end, 200));
+    }
+
+    /** @return the offset after the last whose object is gone */
+    private int loseADeletion(int deleted, boolean areRunsGoneToo) {
         awaitEvicted();
         cluster.runFor(ofSeconds(3));
         c.kill();
@@ -71,20 +97,47 @@ class TieringAfterALossTest extends TieringStory {
         List<String> runs =
                 tiers().map().runs().stream().map(run -> run.object().key()).toList();
         bucket.protect(key -> !areRunsGoneToo && runs.contains(key));
+        List<Extent> listed = extents();
         String firstObject = objects().getFirst();
         cluster.await(orders.trimVia(orders.leader(), deleted));
         await(() -> !bucket.objects().containsKey(firstObject), PASS.multipliedBy(4));
         orders.forfeitPromises();
 
         goOnFromC();
-        await(() -> state().startOffset(orders.id()) > 0 && tiers().rebuiltPosition() > 0, ofSeconds(60));
+        return (int) listed.stream()
+                .filter(extent ->
+                        !bucket.objects().containsKey(extent.place().object().key()))
+                .mapToLong(extent -> extent.span().endOffset())
+                .max()
+                .orElseThrow();
+    }
 
+    private void assertServes(List<String> kept) {
         orders.produce("after the loss").awaitAcknowledged();
         assertThat(orders.consumeAll())
-                .endsWith(Stream.concat(texts.stream().skip(deleted), Stream.of("after the loss"))
+                .endsWith(Stream.concat(kept.stream(), Stream.of("after the loss"))
                         .toArray(String[]::new));
         cluster.runFor(ofSeconds(10));
         assertThat(warnings()).noneMatch(warning -> warning.contains("map") || warning.contains("damaged"));
+    }
+
+    @Test
+    void anObjectThatIsAbsentAfterALossTrimsNothing() {
+        List<String> texts = orders.fill(200);
+        awaitEvicted();
+        cluster.runFor(ofSeconds(3));
+        c.kill();
+        orders.awaitInSync(a, b);
+        String key = objects().get(objects().size() / 2);
+        watch.spoil(key, false);
+        goOnFromC();
+        cluster.runFor(ofSeconds(120));
+        assertThat(state().startOffset(orders.id())).isZero();
+
+        bucket.objects().put(key, bucket.hidden().remove(key));
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(orders.consumeAll()).isEqualTo(texts);
     }
 
     @ParameterizedTest

@@ -14,7 +14,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import quire.feature.tiering.bucket.BucketService;
-import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.state.TierEntry;
 import quire.feature.tiering.state.Tiers;
@@ -27,7 +26,6 @@ import quire.model.metadata.Restoration;
 import quire.partition.JournalState;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
-import quire.spi.PieceView;
 
 /** What the jobs of one journal share while this node leads it in one epoch. Once that is over, each stops at its next step. */
 final class LeaderTerm {
@@ -44,9 +42,6 @@ final class LeaderTerm {
     final Executor engine;
     final int epoch;
     final long sinceMillis;
-
-    /** For any thread. An accepted loss begins a new term. */
-    final int lossEpochAtStart;
 
     /** A leader never jumps to a copied one. */
     final JournalState state;
@@ -71,7 +66,6 @@ final class LeaderTerm {
         this.state = journal.replica().state();
         this.epoch = state.epoch();
         this.sinceMillis = journal.nowMillis();
-        this.lossEpochAtStart = lossEpoch();
         this.epochId = state.epochId(epoch);
     }
 
@@ -81,13 +75,6 @@ final class LeaderTerm {
      */
     long startOfPeriod(long periodMillis) {
         return sinceMillis - sinceMillis % Math.max(1, periodMillis);
-    }
-
-    /** Whether it has retained messages that have left the disks. Any thread may ask. */
-    boolean isEvicted(Extent extent) {
-        return extent.piece().in(state) instanceof PieceView piece
-                && Math.max(extent.span().baseOffset(), piece.startOffset())
-                        < Math.min(extent.span().endOffset(), piece.localStart());
     }
 
     Tiers tiers() {

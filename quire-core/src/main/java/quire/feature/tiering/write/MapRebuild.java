@@ -5,7 +5,6 @@ import static quire.model.WatchedFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -49,10 +48,6 @@ final class MapRebuild {
     private final LeaderTerm term;
     private final Map<PieceKey, List<Extent>> found = new TreeMap<>();
     private final Map<PieceKey, List<Extent>> chains = new TreeMap<>();
-
-    /** The local start of each piece for which no chain was found, as it was then. */
-    private final Map<PieceKey, Long> unchained = new TreeMap<>();
-
     private final Set<ObjectName> listed = new HashSet<>();
 
     /** Those that gave no directory: runs, and objects that are damaged or whose reads were. */
@@ -61,15 +56,12 @@ final class MapRebuild {
     private FolderListing.@Nullable Found lastRead;
     private final BucketDamage damage;
     private final RivalExtents rivals;
-    private final LostStarts lostStarts;
     private long storedBytes;
     private long unfoundOffsets;
-    private boolean areGapsFromALoss;
 
     MapRebuild(LeaderTerm term, BucketDamage damage) {
         this.term = term;
         this.damage = damage;
-        this.lostStarts = new LostStarts(term);
         this.rivals = new RivalExtents(term);
     }
 
@@ -83,46 +75,31 @@ final class MapRebuild {
             return completedFuture(UNUSABLE);
         }
         TierMap map = term.tiers().map();
-        boolean followsLoss = lostStarts.arePossible();
-        Set<ObjectName> needed = new LinkedHashSet<>();
         return WatchedFuture.supplyAsync(() -> new MapGaps(term), term.bucket.worker())
                 .thenCompose(gaps -> new MapScan(term, map.runs(), map.recent())
-                        .forEach(extent -> {
-                            gaps.onListed(extent);
-                            if (followsLoss && term.isEvicted(extent)) {
-                                needed.add(extent.place().object());
-                            }
-                        })
-                        .thenCompose(_ -> needed.isEmpty() ? completedFuture(false) : lostStarts.isAnyGone(needed))
-                        .thenApply(isAnyGone -> isAnyGone ? UNUSABLE : gaps.count()))
+                        .forEach(gaps::onListed)
+                        .thenApply(_ -> gaps.count()))
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof MapDamagedException
                         ? completedFuture(UNUSABLE)
                         : WatchedFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Void> rebuild(int oldGaps) {
-        long damagedReads = term.bucket.traffic().damagedReads();
         return FolderListing.forEachPage(term, _ -> true, this::readDirectories)
                 .thenCompose(_ -> readBlanksAgain())
                 .thenComposeAsync(_ -> chainSoundExtents(), term.bucket.worker())
                 .thenComposeAsync(
                         gaps -> {
-                            boolean isSure = gaps.count() == 0 || damage.confirmsUnfound(unfoundOffsets, listed);
-                            // An object that came back garbled isn't gone.
-                            if (isSure
-                                    && gaps.count() > 0
-                                    && areGapsFromALoss
-                                    && term.bucket.traffic().damagedReads() == damagedReads) {
-                                return lostStarts
-                                        .giveUpAllBefore(chains, unchained)
-                                        .thenComposeAsync(_ -> commit(), term.engine);
-                            }
-                            boolean isBetter =
-                                    isSure && gaps.count() < oldGaps && (gaps.count() == 0 || !chains.isEmpty());
-                            CompletableFuture<Void> made = isBetter ? commit() : completedFuture(null);
+                            boolean isSure = gaps.count() == 0 || mayHaveGaps();
+                            CompletableFuture<Void> made =
+                                    isSure && gaps.count() < oldGaps ? commit() : completedFuture(null);
                             return made.thenRun(gaps::requireNone);
                         },
                         term.engine);
+    }
+
+    private boolean mayHaveGaps() {
+        return damage.confirmsUnfound(unfoundOffsets, listed) && !chains.isEmpty();
     }
 
     private CompletableFuture<MapGaps> chainSoundExtents() {
@@ -143,9 +120,7 @@ final class MapRebuild {
 
     private MapGaps chainAll() {
         chains.clear();
-        unchained.clear();
         unfoundOffsets = 0;
-        areGapsFromALoss = lostStarts.arePossible();
         term.state.partitions().stream().filter(Partition::hasEvicted).forEach(this::chain);
         var gaps = new MapGaps(term);
         chains.values().forEach(chain -> chain.forEach(gaps::onListed));
@@ -229,18 +204,14 @@ final class MapRebuild {
             byEnd.merge(extent.span().endOffset(), new Link(extent, from), BinaryOperator.maxBy(byWorth));
         });
         Link last = byEnd.tailMap(localStart).values().stream().max(byWorth).orElse(null);
-        long unfound = (last == null ? localStart : last.chainedFrom()) - start;
-        unfoundOffsets += unfound;
-        areGapsFromALoss &= unfound == 0 || lostStarts.precedesLoss(piece);
+        unfoundOffsets += (last == null ? localStart : last.chainedFrom()) - start;
         List<Extent> chain = new ArrayList<>();
         for (Link link = last;
                 link != null;
                 link = byEnd.get(link.extent().span().baseOffset())) {
             chain.add(link.extent());
         }
-        if (chain.isEmpty()) {
-            unchained.put(PieceKey.of(piece), localStart);
-        } else {
+        if (!chain.isEmpty()) {
             chains.put(PieceKey.of(piece), chain.reversed());
         }
     }

@@ -49,7 +49,6 @@ final class MapUpkeep {
         // a period.
         long pauseMillis = term.times.passPauseMillis();
         this.lastPassMillis = term.startOfPeriod(pauseMillis) - (isThoroughPassDue() ? pauseMillis : 0);
-        this.isMapSuspect = new LostStarts(term).arePossible();
     }
 
     boolean isRebuilding() {

@@ -20,6 +20,7 @@ import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.state.Proofs;
 import quire.spi.BucketException;
+import quire.spi.PieceView;
 
 /**
  * Retires the objects that a listing shows and the map doesn't, unless one may be the last sound copy of something. A {@link MapRebuild}
@@ -75,7 +76,7 @@ final class Orphans {
                                     .toList();
                             return findRivals(read.stream()
                                             .flatMap(name -> directories.getOrDefault(name, List.of()).stream())
-                                            .filter(term::isEvicted)
+                                            .filter(this::isEvicted)
                                             .collect(Collectors.groupingBy(Extent::piece)))
                                     .thenCompose(rivals -> unlessRefused(retireUnlessNeeded(read, rivals)));
                         },
@@ -90,6 +91,12 @@ final class Orphans {
                         : failedFuture(failure));
     }
 
+    private boolean isEvicted(Extent extent) {
+        return extent.piece().in(term.state) instanceof PieceView piece
+                && Math.max(extent.span().baseOffset(), piece.startOffset())
+                        < Math.min(extent.span().endOffset(), piece.localStart());
+    }
+
     /** The same kind of map as {@link #spares}, of the extents that may never have been read. */
     private CompletableFuture<Map<Extent, List<Extent>>> findRivals(Map<PieceKey, List<Extent>> offered) {
         Map<Extent, List<Extent>> rivals = new LinkedHashMap<>();
@@ -102,7 +109,7 @@ final class Orphans {
                                         && listed.span().baseOffset()
                                                 < other.span().endOffset()
                                         && mayBeUnread(listed.place().object())
-                                        && term.isEvicted(listed))
+                                        && isEvicted(listed))
                                 .forEach(other -> rivals.computeIfAbsent(listed, _ -> new ArrayList<>())
                                         .add(other)))
                         .thenApply(_ -> rivals);
