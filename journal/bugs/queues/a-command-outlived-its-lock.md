@@ -8,6 +8,8 @@
 **Fix.** The worker keeps a `Lock` by its own clock, from before the request that took or renewed it. A thread of the `Job` sends SIGTERM a sixth of the lock before its end, at most 5 s, and SIGKILL at a fifth of that.
 A failed renewal or a signal begins that at once. A message whose lock may be old is renewed before its command starts. `StopRequest` holds the exit back until the worker has left its group, in `quire consume` too.
 
-**Cost.** In a group that forbids renewals, a job now has five sixths of its lock. A worker that is killed or frozen stops nothing.
+An independent test of this fix gave a worker its job 26 s late, over a slow link. The lock was counted from the last empty poll, so two workers ran the job. Empty polls no longer count, and the first job after a quiet spell is renewed before it starts.
 
-**Test.** `StoppedJobsTest`.
+**Cost.** That round trip. In a group that forbids renewals, a job now has five sixths of its lock, and a late reply can still mislead the worker. A worker that is killed or frozen stops nothing.
+
+**Tests.** `StoppedJobsTest` and `JobRunnerTest`.

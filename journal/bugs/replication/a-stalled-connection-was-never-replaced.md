@@ -15,6 +15,8 @@ Twelve journals kept two copies for 200 s, `safe-to-stop` refused both nodes, an
 | Watching the kernel's backlog | A proxy leaves none |
 | A flag in the greeting | A new field must wait for the cluster version. The pulse is an `Echo` that answers nothing, which 0.4.0 ignores, and silence counts only after a first pulse. So two upgraded nodes are covered at once |
 
+An independent test of this fix found a hole: silence counted only after a pulse *on that connection*, so a replacement that stalled just after its greeting stayed for good. It now counts once the peer's process has sent a pulse on any.
+
 **Cost.** Up to ten small packets a second to each other node. A node that is frozen for over 5 s now finds its connections closed, and dials again. The keep-alive probes' own interval is gone, since a pulse finds a vanished peer sooner.
 
 **Test.** `StalledConnectionTest`, for each lane and both directions.

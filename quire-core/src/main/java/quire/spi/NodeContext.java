@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quire.model.Network;
 import quire.model.ToController;
 import quire.model.metadata.ClusterState;
+import quire.model.metadata.JournalRequest;
 
 /** What a feature may know of its node, and do through it. It belongs to the engine thread unless a method says otherwise. */
 public interface NodeContext {
@@ -31,6 +32,9 @@ public interface NodeContext {
 
     /** It is lost if no controller is known. */
     void tellController(ToController message);
+
+    /** The same, for a journal that this node leads. */
+    void requestOfController(JournalRequest request);
 
     boolean hearsController();
 

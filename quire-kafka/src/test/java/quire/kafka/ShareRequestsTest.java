@@ -250,7 +250,9 @@ class ShareRequestsTest {
 
         assertThat(queues.orders)
                 .endsWith(new QueueOrder(
-                        grown.partitionId(1), QueueOrder.Verb.START, hadWorkers ? 0 : QueueOrder.LATEST));
+                        grown.partitionId(1),
+                        QueueOrder.Verb.START,
+                        hadWorkers ? QueueOrder.BEGINNING : QueueOrder.LATEST));
     }
 
     @Test
@@ -264,7 +266,8 @@ class ShareRequestsTest {
                 "the added partition is started",
                 () -> ask(ShareRequests.join(GROUP, "acme.jobs")).isEmpty() && queues.orders.size() > 1);
 
-        assertThat(queues.orders).endsWith(new QueueOrder(grown.partitionId(1), QueueOrder.Verb.START, 0));
+        assertThat(queues.orders)
+                .endsWith(new QueueOrder(grown.partitionId(1), QueueOrder.Verb.START, QueueOrder.BEGINNING));
     }
 
     @Test

@@ -330,7 +330,7 @@ public final class PeerLinks implements Network {
             duplicates.put(greeting.from(), channel);
             channel.closeFuture().addListener(_ -> duplicates.remove(greeting.from(), channel));
         }
-        pulses.watch(channel, link(from, greeting.lane()));
+        pulses.watch(channel, link(from, greeting.lane()), greeting.from());
     }
 
     /**

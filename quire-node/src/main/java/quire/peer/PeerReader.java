@@ -73,9 +73,14 @@ final class PeerReader extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    /** Whether nothing has been read since the last call, from a peer that sends {@link Pulses}. */
+    /** Whether one of the {@link Pulses} has come on this connection. */
+    boolean hasPulse() {
+        return hasPulse;
+    }
+
+    /** Whether nothing has been read since the last call. */
     boolean takeSilence() {
-        boolean isSilent = hasPulse && !hasRead;
+        boolean isSilent = !hasRead;
         hasRead = false;
         return isSilent;
     }

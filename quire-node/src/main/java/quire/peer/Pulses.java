@@ -2,11 +2,14 @@ package quire.peer;
 
 import io.netty.channel.Channel;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.model.Message;
 import quire.model.Ticks;
+import quire.model.metadata.Member;
 import quire.protocol.LinkMessage;
 
 /**
@@ -27,9 +30,11 @@ final class Pulses {
         final Channel channel;
         final PeerReader reader;
         final Link link;
+        final Member peer;
         int silentSeconds;
 
-        Watched(Channel channel, PeerReader reader, Link link) {
+        Watched(Channel channel, PeerReader reader, Link link, Member peer) {
+            this.peer = peer;
             this.channel = channel;
             this.reader = reader;
             this.link = link;
@@ -37,13 +42,17 @@ final class Pulses {
     }
 
     private final List<Watched> connections = new ArrayList<>();
+
+    /** By node, its last process that has sent a pulse on any connection. A new connection can stall before its first. */
+    private final Map<Integer, Member> pulsing = new HashMap<>();
+
     private int ticks;
 
     /** @param link the one for the connection's node and lane, which may be using another */
-    void watch(Channel greeted, Link link) {
+    void watch(Channel greeted, Link link, Member peer) {
         if (greeted.pipeline().get(PeerReader.class) instanceof PeerReader reader) {
             PeerReader.whenSettled(greeted, () -> {
-                connections.add(new Watched(greeted, reader, link));
+                connections.add(new Watched(greeted, reader, link, peer));
                 link.sendOn(greeted, PULSE);
             });
         }
@@ -51,13 +60,20 @@ final class Pulses {
 
     void tick() {
         if (++ticks % Ticks.PER_SECOND == 0) {
+            for (Watched each : connections) {
+                if (each.reader.hasPulse()) {
+                    pulsing.put(each.peer.node(), each.peer);
+                }
+            }
             connections.removeIf(each -> !each.channel.isOpen());
-            List.copyOf(connections).forEach(Pulses::check);
+            List.copyOf(connections).forEach(this::check);
         }
     }
 
-    private static void check(Watched each) {
-        each.silentSeconds = each.reader.takeSilence() ? each.silentSeconds + 1 : 0;
+    private void check(Watched each) {
+        boolean isSilent = each.reader.takeSilence()
+                && (each.reader.hasPulse() || each.peer.equals(pulsing.get(each.peer.node())));
+        each.silentSeconds = isSilent ? each.silentSeconds + 1 : 0;
         if (each.silentSeconds < MOST_SILENT_SECONDS) {
             each.link.sendOn(each.channel, PULSE);
         } else if (each.silentSeconds == MOST_SILENT_SECONDS) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,10 +31,15 @@ class StalledConnectionTest {
     private static final int TICKS_TO_NOTICE = 70;
 
     private final ServerSocket proxy = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.2"));
-    private final Map<Integer, Address> addresses =
-            Map.of(1, new Address("127.0.0.1", freePort() - 1), 2, new Address("127.0.0.2", proxy.getLocalPort() - 1));
+    private final Map<Integer, Address> addresses = Map.of(
+            1,
+            new Address("127.0.0.3", proxy.getLocalPort() - 1),
+            2,
+            new Address("127.0.0.2", proxy.getLocalPort() - 1));
     private final List<Flow> flows = new CopyOnWriteArrayList<>();
     private final List<Peer> peers = new ArrayList<>();
+
+    private volatile boolean passesOnlyGreetings;
 
     StalledConnectionTest() throws IOException {}
 
@@ -60,6 +66,28 @@ class StalledConnectionTest {
         for (Message.Lane lane : LANES) {
             one.sendUntilHeard(lane);
         }
+    }
+
+    @Test
+    void aReplacementThatStallsJustAfterItsGreetingIsReplacedToo() throws Exception {
+        Peer one = connectAllLanes(Long.MAX_VALUE);
+        for (int tick = 0; tick < 20; tick++) {
+            tickAll();
+        }
+        passesOnlyGreetings = true;
+        flows.forEach(Flow::close);
+        flows.clear();
+        while (flows.isEmpty()) {
+            one.run(() -> one.links.link(2, Message.Lane.DATA).send(PeerLinksTest.PULL));
+            tickAll();
+        }
+        List<Flow> stalled = List.copyOf(flows);
+
+        for (int tick = 0; tick < 3 * TICKS_TO_NOTICE && stalled.stream().anyMatch(Flow::isOpen); tick++) {
+            tickAll();
+        }
+
+        assertThat(stalled).noneMatch(Flow::isOpen);
     }
 
     @Test
@@ -117,8 +145,9 @@ class StalledConnectionTest {
         try {
             while (true) {
                 Socket caller = proxy.accept();
-                var callee = new Socket("127.0.0.1", proxy.getLocalPort());
+                var callee = new Socket("127.0.0.4", proxy.getLocalPort());
                 for (Flow flow : List.of(new Flow(caller, callee, true), new Flow(callee, caller, false))) {
+                    flow.passesOnlyGreeting = passesOnlyGreetings && flow.isOutward;
                     flows.add(flow);
                     Thread.startVirtualThread(flow::pump);
                 }
@@ -128,18 +157,13 @@ class StalledConnectionTest {
         }
     }
 
-    private static int freePort() throws IOException {
-        try (var socket = new ServerSocket(0)) {
-            return socket.getLocalPort();
-        }
-    }
-
     private static final class Flow {
         final Socket source;
         final Socket sink;
         final boolean isOutward;
         volatile boolean isDropping;
         volatile boolean isHolding;
+        volatile boolean passesOnlyGreeting;
 
         Flow(Socket source, Socket sink, boolean isOutward) {
             this.source = source;
@@ -150,6 +174,14 @@ class StalledConnectionTest {
         void pump() {
             byte[] bytes = new byte[4096];
             try {
+                if (passesOnlyGreeting) {
+                    byte[] header = source.getInputStream().readNBytes(8);
+                    sink.getOutputStream().write(header);
+                    sink.getOutputStream()
+                            .write(source.getInputStream()
+                                    .readNBytes(ByteBuffer.wrap(header).getInt()));
+                    isDropping = true;
+                }
                 for (int count; (count = source.getInputStream().read(bytes)) >= 0; ) {
                     if (isHolding) {
                         return;
@@ -186,7 +218,15 @@ class StalledConnectionTest {
         Peer(int id, long mostQueuedBytes) throws IOException {
             Address address = addresses.getOrDefault(id, new Address("", 0));
             links = new PeerLinks(
-                    loop, 1, mostQueuedBytes, new Member(id, id, 0), address, "127.0.0.1", null, addresses, this);
+                    loop,
+                    1,
+                    mostQueuedBytes,
+                    new Member(id, id, 0),
+                    address,
+                    "127.0.0." + (2 + id),
+                    null,
+                    addresses,
+                    this);
             peers.add(this);
             links.listen();
         }

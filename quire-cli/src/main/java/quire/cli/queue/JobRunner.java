@@ -67,8 +67,14 @@ final class JobRunner {
             hasRenewed |= running instanceof Job job && job.isFor(message);
             ended += verdict == AcknowledgeType.RENEW ? 0 : 1;
         }
-        // An empty poll leaves a fetch under way. Otherwise the next lock is by the coming commit, or by a later fetch.
-        lockedAfterNanos = messages.isEmpty() ? polledNanos : System.nanoTime();
+        if (!messages.isEmpty()) {
+            // The next lock is by the coming commit, or by a later fetch.
+            lockedAfterNanos = System.nanoTime();
+        } else if (!mayRenew) {
+            // An empty poll leaves a fetch under way, of any age. Only a renewal could show its lock's, so this is a
+            // guess.
+            lockedAfterNanos = polledNanos;
+        }
         return ended;
     }
 

@@ -16,6 +16,8 @@ import quire.model.Network;
 import quire.model.ToController;
 import quire.model.WatchedFuture;
 import quire.model.metadata.ClusterState;
+import quire.model.metadata.JournalRequest;
+import quire.protocol.ControlMessage;
 import quire.spi.BatchSource;
 import quire.spi.BucketHost;
 import quire.spi.CleanerHost;
@@ -54,6 +56,11 @@ record FeatureContext(
     @Override
     public void tellController(ToController message) {
         messenger.tellController(message);
+    }
+
+    @Override
+    public void requestOfController(JournalRequest request) {
+        tellController(new ControlMessage.AboutJournal(request));
     }
 
     @Override

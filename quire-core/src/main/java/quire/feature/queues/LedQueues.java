@@ -24,7 +24,6 @@ import quire.model.metadata.JournalRequest;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Route;
 import quire.model.metadata.Topic;
-import quire.protocol.ControlMessage;
 import quire.spi.ControlLog;
 import quire.spi.JournalContext;
 import quire.spi.PieceView;
@@ -189,8 +188,7 @@ final class LedQueues {
         }
         // Where nothing is held up, the drain can simply stay.
         if (queuesOf(pieceId).stream().anyMatch(ActiveQueue::heedsDrains)) {
-            node.context.tellController(
-                    new ControlMessage.AboutJournal(new JournalRequest.TakeBack(journal.id(), row.epoch())));
+            node.context.requestOfController(new JournalRequest.TakeBack(journal.id(), row.epoch()));
         }
         return false;
     }

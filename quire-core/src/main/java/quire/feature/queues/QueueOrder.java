@@ -10,7 +10,7 @@ public record QueueOrder(long partitionId, QueueOrder.Verb verb, long argument) 
     public static final long LATEST = Long.MAX_VALUE;
 
     /** As the offset of a start, the same as 0. But the partition has been the group's from its beginning, so what is gone has expired. */
-    static final long BEGINNING = -1;
+    public static final long BEGINNING = -1;
 
     public enum Verb implements Coded {
         DESCRIBE(0),

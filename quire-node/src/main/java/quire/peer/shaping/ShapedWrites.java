@@ -4,16 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One connection's frames, from when they are made until the {@link Shaper} lets them go. The shaper may count more bytes than
  * they turn out to have. Only for the connection's loop.
  */
 final class ShapedWrites {
-    private static final Logger LOG = LoggerFactory.getLogger(ShapedWrites.class);
-
     private static final class Waiting {
         final ByteBuf frames;
         long ungrantedBytes;
@@ -43,8 +39,8 @@ final class ShapedWrites {
                 queue.add(new Waiting(frames.get(), countedBytes));
             }
         } catch (RuntimeException | OutOfMemoryError e) {
-            LOG.error("Closing the peer connection with {}", channel.remoteAddress(), e);
             channel.close(); // Later grants would no longer match what is waiting.
+            throw e;
         }
     }
 
