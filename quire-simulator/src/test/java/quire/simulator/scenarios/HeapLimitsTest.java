@@ -86,7 +86,7 @@ class HeapLimitsTest {
 
     @Test
     void aTopicThatTheHeapHasNoRoomForIsRefused() {
-        assertThat(fill(n -> creation("t" + n, Map.of()))).isBetween(43_680, 43_690);
+        assertThat(fill(n -> creation("t" + n, Map.of()))).isEqualTo(43_690);
     }
 
     @Test

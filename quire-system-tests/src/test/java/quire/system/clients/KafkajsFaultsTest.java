@@ -107,11 +107,12 @@ class KafkajsFaultsTest {
 
         Map<String, Tally> tallies = tally(readCopies());
         tallies.forEach((kind, tally) -> System.out.println(setup + " " + kind + " " + tally));
-        // Only a figure, since kafkajs's consumer also ends if the node at which it is logging in happens to be
-        // stopped.
-        Files.readAllLines(outcomes).stream()
+        List<String> ends = Files.readAllLines(outcomes).stream()
                 .filter(line -> line.startsWith("ended"))
-                .forEach(line -> System.out.println(setup + " the consumer " + line));
+                .toList();
+        ends.forEach(line -> System.out.println(setup + " the consumer " + line));
+        // kafkajs takes a node that stops during its login for a wrong password. Nothing else may end its consumer.
+        assertThat(ends).allMatch(line -> security != null && line.contains("SASL"));
         assertThat(tallies).hasSize(8);
         tallies.remove("keyless");
         assertThat(tallies).allSatisfy((kind, tally) -> {
