@@ -12,3 +12,6 @@ Found by an independent test of tenants.
 **Test.** `SqsAdmissionTest.aKeysIdAlone…`.
 
 **Cost.** A connection's first request, if it is over 16 KiB and finds no room for 4 s, is answered 503. Its retry on that connection is the tenant's.
+
+**The fix brought a bug.** An independent test of it saw sound first sends get 400, "must contain the parameter QueueUrl": 3 of 400 with no fault, and about 200 after a pause.
+The timer that gives up waiting for memory could run after it had been cancelled, and dropped a body that had just found room. `Loop.after`'s timers now never run once they are cancelled. Test: `LoopTest.aTimerThatIsCancelled…`.

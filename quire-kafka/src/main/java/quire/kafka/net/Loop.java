@@ -121,9 +121,18 @@ public final class Loop implements ReadBarrier.Scheduler {
     /** Only for the loop's own thread. */
     @Override
     public Runnable after(int millis, Runnable task) {
-        var alarm = new LongPollTimers.Alarm(task);
+        // An alarm that has rung waits in the mailbox, where it can't be cancelled.
+        var isCancelled = new AtomicBoolean();
+        var alarm = new LongPollTimers.Alarm(() -> {
+            if (!isCancelled.get()) {
+                task.run();
+            }
+        });
         timers.set(alarm, millis);
-        return alarm::cancel;
+        return () -> {
+            isCancelled.set(true);
+            alarm.cancel();
+        };
     }
 
     /** For work that comes in bulk, such as a backlog or expiring polls. Others wait a millisecond or so for it. */

@@ -11,6 +11,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,13 +28,7 @@ class LoopTest {
     @Test
     void aClientIsHeardBeforeTheBulkWorkAheadOfItIsDone() throws Exception {
         var group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-        var loop = new Loop(
-                new Loop.Threads(group.next(), Runnable::run),
-                ByteBufAllocator.DEFAULT,
-                new KafkaConfig("127.0.0.1", 0, Loops.single(), new NewTopics(false, 1), Limits.USUAL),
-                FrontEndClock.SYSTEM,
-                new DisconnectThrottle(() -> false, 0),
-                new HugeRequests());
+        var loop = newLoop(group);
         var heard = new CompletableFuture<Integer>();
         var piecesDone = new AtomicInteger();
         Channel listener = new ServerBootstrap()
@@ -68,5 +63,40 @@ class LoopTest {
             connected.complete(false);
             group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
         }
+    }
+
+    @Test
+    void aTimerThatIsCancelledAfterItHasRungDoesNotRun() throws Exception {
+        var group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        var loop = newLoop(group);
+        var ran = new AtomicInteger();
+        var over = new CompletableFuture<Boolean>();
+        try {
+            group.execute(() -> {
+                var cancels = new ArrayList<Runnable>();
+                for (int timer = 0; timer < 100; timer++) {
+                    cancels.add(loop.after(200, () -> {
+                        ran.incrementAndGet();
+                        cancels.forEach(Runnable::run);
+                    }));
+                }
+                var _ = loop.after(400, () -> over.complete(true));
+            });
+
+            over.get(30, TimeUnit.SECONDS);
+            assertThat(ran).hasValue(1);
+        } finally {
+            group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+        }
+    }
+
+    private static Loop newLoop(MultiThreadIoEventLoopGroup group) {
+        return new Loop(
+                new Loop.Threads(group.next(), Runnable::run),
+                ByteBufAllocator.DEFAULT,
+                new KafkaConfig("127.0.0.1", 0, Loops.single(), new NewTopics(false, 1), Limits.USUAL),
+                FrontEndClock.SYSTEM,
+                new DisconnectThrottle(() -> false, 0),
+                new HugeRequests());
     }
 }
