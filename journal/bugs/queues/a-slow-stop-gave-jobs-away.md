@@ -15,3 +15,6 @@
 **Tests.** `LocksAtPlannedStepsTest.stop…` and `.renewalWhile…`. The closed log has no test of its own.
 
 **Cost.** Deliveries stop at SIGTERM, a controller's commit sooner than before. A node whose journals can't commit its locks takes up to 2 s longer to stop.
+
+**Other nodes' jobs.** An independent test of this fix stopped the *controller* on slow disks. The other nodes heard no controller for 4 s, hung up on workers that kept asking for metadata, and took that for the workers' leaving.
+A node that hears no controller now keeps a lost connection's locks too. The cost is that a worker which really crashes then has its jobs wait out their locks. Test: `LocksAtPlannedStepsTest.nodeThatHearsNoController…`.

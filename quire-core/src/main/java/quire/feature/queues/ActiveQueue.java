@@ -94,8 +94,8 @@ final class ActiveQueue {
         verdicts.forget(worker);
         line.remove(worker);
         worker.queues.remove(route.partitionId());
-        // A node that stops hangs up on workers that are still at their jobs.
-        if (worker.isClosing || !led.node.isStopping) {
+        // A node that stops, or hears no controller, hangs up on workers that are still at their jobs.
+        if (worker.isClosing || (!led.node.isStopping && led.node.context.hearsController())) {
             deliveries.releaseAllOf(worker, worker.isClosing, led.nowMillis());
         }
         stir();

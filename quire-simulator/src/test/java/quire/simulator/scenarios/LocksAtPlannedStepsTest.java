@@ -97,6 +97,23 @@ class LocksAtPlannedStepsTest extends QueueStory {
     }
 
     @Test
+    void nodeThatHearsNoControllerKeepsTheLocksOfAWorkerThatItMayHaveSentAway() {
+        Duration lockedAt = cluster.elapsed();
+        List<SimulatedNode> others =
+                cluster.nodes().stream().filter(node -> node != jobs.leader()).toList();
+        others.forEach(SimulatedNode::pause);
+        cluster.runFor(ofSeconds(5));
+        desk().leave(worker);
+        cluster.runFor(ofMillis(100));
+        SimulatedNode leader = jobs.leader();
+        others.forEach(SimulatedNode::resume);
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(jobs.leader()).isSameAs(leader);
+        assertThatItComesAfter(lockedAt.plus(LOCK), "0#2");
+    }
+
+    @Test
     void workerThatClosesDuringAStopFreesItsJob() {
         SimulatedNode leader = jobs.leader();
         leader.stopCleanly();
