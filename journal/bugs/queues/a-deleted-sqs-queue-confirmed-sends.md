@@ -9,4 +9,7 @@
 
 **Test.** `StaleKnowledgeTest.aRepeatedDeletionSaysThatTheQueueIsGoneOnlyOnceItsLeaderKnows`.
 
+**A bug in that fix,** found by another independent test: deleting a queue that didn't exist got 200. The deletion of nothing succeeds, and its result was passed on.
+The test had passed because its in-memory broker refused that deletion, as the controller doesn't. The broker now answers as the controller does, and the success becomes `QueueDoesNotExist`.
+
 **Cost.** Deleting a queue that doesn't exist asks the controller, and gets 503 while a leader may not have heard of a deletion.

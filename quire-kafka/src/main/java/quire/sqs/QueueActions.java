@@ -94,21 +94,21 @@ record QueueActions(PartitionLocator locator, QueueAccess queues, SqsDesk desk) 
 
     private Action.Step delete(SqsCall call, Parameters parameters) {
         String name = QueueNames.topicIn(parameters, call);
-        return () -> withoutResult(
-                queues.afterSync(
-                        call,
-                        () -> locator.broker()
-                                .deleteTopics(
-                                        List.of(deletionOf(name, call)), CONTROLLER_TIMEOUT_MILLIS, call.cancellation)),
-                call);
+        return () -> queues.afterSync(call, () -> {
+            // To one who repeats a deletion, "no such queue" means that it is done. So that waits for the leaders too.
+            if (call.may(AclOperation.DELETE, name) && queues.find(call, name) == null) {
+                return carryOut(TopicAdmin.DELETION_OF_NOTHING, call).thenApply(_ -> {
+                    throw QueueNames.missing();
+                });
+            }
+            Topic topic = queues.require(call, name, AclOperation.DELETE);
+            return carryOut(new AdminCommand.DeleteTopic(topic.number()), call);
+        });
     }
 
-    /** To one who repeats a deletion, "no such queue" means that it is done. So that waits for the leaders too. */
-    private AdminCommand.DeleteTopic deletionOf(String name, SqsCall call) {
-        return call.may(AclOperation.DELETE, name) && queues.find(call, name) == null
-                ? TopicAdmin.DELETION_OF_NOTHING
-                : new AdminCommand.DeleteTopic(
-                        queues.require(call, name, AclOperation.DELETE).number());
+    private CompletableFuture<Map<String, Object>> carryOut(AdminCommand.DeleteTopic deletion, SqsCall call) {
+        return withoutResult(
+                locator.broker().deleteTopics(List.of(deletion), CONTROLLER_TIMEOUT_MILLIS, call.cancellation), call);
     }
 
     private Action.Step setAttributes(SqsCall call, Parameters parameters) {

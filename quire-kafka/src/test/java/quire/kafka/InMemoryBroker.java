@@ -434,7 +434,11 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
                 apply(new Change.PutTopic(new Topic(name, number, salt, 0, spread(partitions), settings)));
                 yield AdminResult.ok(number);
             }
-            case AdminCommand.DeleteTopic(long number) -> alter(number, _ -> apply(new Change.RemoveTopic(number)));
+            case AdminCommand.DeleteTopic(long number) -> {
+                // As for the controller, a topic that is gone already is no failure.
+                var _ = alter(number, _ -> apply(new Change.RemoveTopic(number)));
+                yield AdminResult.OK;
+            }
             case AdminCommand.GrowTopic(long number, int partitions) ->
                 alter(number, topic -> apply(new Change.PutTopic(topic.withJournals(spread(partitions)))));
             case AdminCommand.ConfigureTopic(long number, var set, var unset) ->
