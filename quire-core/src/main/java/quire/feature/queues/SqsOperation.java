@@ -67,8 +67,7 @@ final class SqsOperation {
 
     private @Nullable Attempt awaited;
 
-    /** Of the first try that is in doubt. */
-    private @Nullable Leader doubted;
+    private boolean hasTryInDoubt;
 
     private SqsResult lastRefusal = SqsResult.UNAVAILABLE;
     private boolean isDone;
@@ -158,16 +157,12 @@ final class SqsOperation {
         done.accept(mayBeUntrue(answer) ? SqsAnswer.of(SqsResult.UNAVAILABLE) : answer);
     }
 
-    /** Whether it denies what a try in doubt may have done. */
+    /** Whether it denies what a try in doubt may have done. A receive's answer says only what the queue has to give now. */
     private boolean mayBeUntrue(SqsAnswer answer) {
-        if (doubted == null || answer.result() == SqsResult.NO_QUEUE) {
-            return false;
-        }
-        if (order.kind == Kind.RECEIVE) {
-            // A leader that goes on serving the queue gives back by itself what it couldn't commit.
-            return answer.deliveries().isEmpty() && !doubted.equals(calls.leaderOf(topic));
-        }
-        return answer.result() != SqsResult.OK || !answer.notInFlight().isEmpty();
+        return hasTryInDoubt
+                && order.kind != Kind.RECEIVE
+                && answer.result() != SqsResult.NO_QUEUE
+                && (answer.result() != SqsResult.OK || !answer.notInFlight().isEmpty());
     }
 
     private final class Attempt implements PeerCalls.Caller<SqsMessage.Reply> {
@@ -266,8 +261,8 @@ final class SqsOperation {
             if (isWithdrawable) {
                 call.end();
                 calls.receives.abandon(topic, call.id());
-            } else if (doubted == null && !asksPermit) {
-                doubted = leader;
+            } else if (!asksPermit) {
+                hasTryInDoubt = true;
             }
         }
 

@@ -164,6 +164,22 @@ class SqsLostCallsTest extends SqsThroughAnotherNode {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReceiveThatMeetsAMoveIsAnsweredByTheNewLeader(boolean isFinalised) {
+        if (!isFinalised) {
+            beginAgainUnfinalised();
+        }
+        SimulatedNetwork.Hold slow = holdFirst(SqsMessage.Receive.class);
+        CompletableFuture<SqsAnswer> receive = poll(queue, 0);
+        cluster.runUntil(() -> slow.size() == 1, ofSeconds(1));
+        queue.moveTo(journalsElsewhere().getFirst());
+
+        slow.deliver();
+
+        assertThat(messagesIn(receive)).isEmpty();
+    }
+
+    @ParameterizedTest
     @EnumSource
     void aReleaseThatHasTakenEffectIsNotRefused(Then then) {
         answerTo(send("job"));
