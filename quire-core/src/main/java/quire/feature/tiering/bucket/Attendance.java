@@ -27,8 +27,8 @@ record Attendance(
     /** A node that has just started takes a moment to leave its mark, and a listing may be late. */
     private static final int CHECKS_TO_MISS = 5;
 
-    /** @param fingerprint and {@code uploadMillis} are this node's own, which the listing may not show yet */
-    Attendance next(RunMarks marks, String fingerprint, long uploadMillis) {
+    /** @param fingerprint this node's own, which the listing may not show yet */
+    Attendance next(RunMarks marks, String fingerprint) {
         ClusterRoll roll = marks.roll();
         int self = roll.self().node();
         List<Integer> present = marks.users();
@@ -41,8 +41,6 @@ record Attendance(
         Map<Integer, String> keys = new HashMap<>(marks.listed().fingerprints());
         keys.keySet().retainAll(roll.nodes().keySet());
         keys.put(self, fingerprint);
-        Map<Integer, String> periods = marks.periods();
-        periods.put(self, Long.toString(uploadMillis));
 
         List<String> found = new ArrayList<>();
         if (hasRival(keys, self, 1)) {
@@ -50,11 +48,6 @@ record Attendance(
         } else if (hasRival(keys, self, 0)) {
             found.add("has another bucket.key than nodes %s, so the catalog's backups may need either key"
                     .formatted(differingFrom(keys, self)));
-        }
-        if (hasRival(periods, self, 0)) {
-            found.add(
-                    "has another bucket.upload.seconds than nodes %s, so their backups are made and kept for other times"
-                            .formatted(differingFrom(periods, self)));
         }
         // One voice is enough.
         if (!absentees(missed).isEmpty() && present.stream().noneMatch(id -> id < self && roll.isRunning(id))) {

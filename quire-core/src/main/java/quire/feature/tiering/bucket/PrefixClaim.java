@@ -152,7 +152,7 @@ final class PrefixClaim {
     private CompletableFuture<Void> check(NodeMarks marks, ClusterRoll roll) {
         List<String> own = List.of(
                 NodeMarks.nameOf(roll.self().node(), marks.fingerprintOf(service.catalogSecret())),
-                RunMarks.nameOf(roll.self(), service.settings().uploadMillis()));
+                RunMarks.nameOf(roll.self()));
         return PrefixOwner.requireNoHeir(marks.bucket())
                 .thenCompose(_ -> read(marks, roll))
                 .thenCompose(found -> {
@@ -178,8 +178,7 @@ final class PrefixClaim {
         attendance = (isHeld ? attendance : Attendance.UNKNOWN)
                 .next(
                         found,
-                        marks.fingerprintOf(service.catalogSecret()),
-                        service.settings().uploadMillis());
+                        marks.fingerprintOf(service.catalogSecret()));
     }
 
     private static CompletableFuture<RunMarks> read(NodeMarks marks, ClusterRoll roll) {

@@ -3,7 +3,6 @@ package quire.feature.tiering.bucket;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import quire.model.metadata.Member;
 
@@ -12,16 +11,16 @@ import quire.model.metadata.Member;
  * {@linkplain NodeMarks marks} outlast that, and are copied along when the cluster moves to another bucket.
  *
  * <pre>
- * nodes/CLUSTER/run-ID-INCARNATION-MILLIS   this run has this bucket and prefix, and that bucket.upload.seconds
+ * nodes/CLUSTER/run-ID-INCARNATION   this run has this bucket and prefix
  * </pre>
  */
 record RunMarks(NodeMarks.Listing listed, ClusterRoll roll) {
-    static String nameOf(Member run, long uploadMillis) {
-        return startOf(run.node(), run.incarnation()) + uploadMillis;
+    static String nameOf(Member run) {
+        return nameOf(run.node(), run.incarnation());
     }
 
-    private static String startOf(int node, long incarnation) {
-        return startOf(node) + HexFormat.of().toHexDigits(incarnation) + "-";
+    private static String nameOf(int node, long incarnation) {
+        return startOf(node) + HexFormat.of().toHexDigits(incarnation);
     }
 
     private static String startOf(int node) {
@@ -39,39 +38,25 @@ record RunMarks(NodeMarks.Listing listed, ClusterRoll roll) {
     boolean isOfRegisteredRun(String name) {
         int self = roll.self().node();
         return roll.nodes().get(self) instanceof ClusterRoll.Entry entry
-                && entry.incarnation().stream().anyMatch(run -> name.startsWith(startOf(self, run)));
+                && entry.incarnation().stream().anyMatch(run -> name.equals(nameOf(self, run)));
     }
 
     /** A listing that leaves out this run's own mark says nothing against the others. */
     boolean showsThisRun() {
-        return startingWith(startOf(roll.self().node(), roll.self().incarnation()))
-                .findAny()
-                .isPresent();
+        return listed.names().contains(nameOf(roll.self()));
     }
 
     /** This node, and the others whose latest runs have this prefix, as far as their releases show that. */
     List<Integer> users() {
-        Map<Integer, String> periods = periods();
         Map<Integer, String> marked = listed.fingerprints();
         Stream<Integer> others = roll.nodes().entrySet().stream()
                 .filter(node ->
-                        (node.getValue().incarnation().isPresent() ? periods : marked).containsKey(node.getKey()))
+                        node.getValue().incarnation().isPresent() ? listed.names().contains(nameOf(node.getKey(), node.getValue().incarnation().getAsLong())) : marked.containsKey(node.getKey()))
                 .map(Map.Entry::getKey);
         return Stream.concat(Stream.of(roll.self().node()), others)
                 .distinct()
                 .sorted()
                 .toList();
-    }
-
-    /** Those of the nodes' latest runs, by node. */
-    Map<Integer, String> periods() {
-        Map<Integer, String> periods = new TreeMap<>();
-        roll.nodes()
-                .forEach((id, node) -> node.incarnation().ifPresent(incarnation -> {
-                    String start = startOf(id, incarnation);
-                    startingWith(start).forEach(name -> periods.put(id, name.substring(start.length())));
-                }));
-        return periods;
     }
 
     private Stream<String> startingWith(String start) {

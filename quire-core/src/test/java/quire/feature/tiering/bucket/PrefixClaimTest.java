@@ -184,16 +184,14 @@ class PrefixClaimTest {
     }
 
     @Test
-    void aNodeWithAnotherPeriodIsNamedAndGoesOnUploading() {
+    void aNodeWithAnotherPeriodIsHealthyAndGoesOnUploading() {
         startAll();
         uploadMillis = 2000;
 
         BucketService odd = start(3, "production/", 1);
 
         assertThat(odd.warnings())
-                .singleElement()
-                .asString()
-                .contains("another bucket.upload.seconds than nodes [1, 2]");
+.isEmpty();
         assertThat(odd.mayWrite()).isTrue();
         assertThat(warningsOf(1)).isEmpty();
     }
