@@ -10,7 +10,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.state.Tiers;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.Build;
 import quire.model.metadata.NodeCondition;
@@ -101,6 +103,27 @@ class BucketPlaceTest {
 
         assertThat(cluster.nodes())
                 .allMatch(node -> mayWrite(node) && warningsOf(node).isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(value = "The copy holds the marks of the nodes' present runs", withExceptions = AssertionError.class)
+    void aNodeThatIsRestartedOnACopyOfTheLiveBucketPutsNothingOnlyThere() {
+        SimulatedCluster cluster = start(4);
+        SimulatedPartition orders = cluster.createPartition("shop.orders");
+        orders.fill(20);
+        cluster.runUntil(() -> localStartOf(cluster, orders) == 20, ofSeconds(30));
+        Map<String, byte[]> objects = cluster.bucket().objects();
+        Map.copyOf(objects).forEach((key, bytes) -> objects.put("copy/" + key, bytes));
+        SimulatedNode odd = orders.leader();
+
+        odd.bucketPrefix = "copy/";
+        odd.restart();
+        cluster.runFor(ofSeconds(30));
+        orders.fill(20);
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(cluster.bucketWatch().extentsOf(cluster.bucketWatch().stateAt(orders.leader(), orders.journal()).machine(Tiers.TYPE).map()))
+                .allMatch(extent -> objects.containsKey(extent.place().object().key()));
     }
 
     private static void moveAll(SimulatedCluster cluster) {

@@ -28,6 +28,9 @@ final class UnexplainedStarts {
     /** By topic number, the journals that have dropped their last piece of it since the stated time. */
     private final Map<Long, Set<Integer>> dropped = new ConcurrentHashMap<>();
 
+    /** By topic number, the journals in which the manifests show a piece of it. */
+    private final Map<Long, Set<Integer>> shown = new ConcurrentHashMap<>();
+
     /** For each partition whose latest piece is sealed, the journals in which the manifests show its pieces. */
     private final Map<Long, Set<Integer>> knownHolders = new ConcurrentHashMap<>();
 
@@ -47,6 +50,7 @@ final class UnexplainedStarts {
         Set<Long> held = earlier.contents().pieces().stream()
                 .map(saved -> Topic.numberOf(saved.id()))
                 .collect(Collectors.toSet());
+        held.forEach(number -> shown.computeIfAbsent(number, _ -> ConcurrentHashMap.newKeySet()).add(journal));
         earlier.contents().removals().latest().stream()
                 .filter(last -> originMillis + last.timeMillis() > statedMillis && !held.contains(last.topicNumber()))
                 .forEach(last -> dropped.computeIfAbsent(last.topicNumber(), _ -> ConcurrentHashMap.newKeySet())
@@ -84,7 +88,11 @@ final class UnexplainedStarts {
             long id = topic.partitionId(index);
             Set<Integer> droppers = mayHaveExpired ? Set.of() : dropped.getOrDefault(Topic.numberOf(id), Set.of());
             if (!(partitions.latestOf(id) instanceof Latest latest)) {
-                return lacksManifests || droppers.contains(topic.birthJournal(index));
+                // A piece that the manifests show explains the drop, and is judged by itself. But tables that were moved
+                // together are also cleaned together.
+                int journal = topic.birthJournal(index);
+                boolean isExplained = !kept.compacts() && shown.getOrDefault(Topic.numberOf(id), Set.of()).contains(journal);
+                return lacksManifests || (droppers.contains(journal) && !isExplained);
             }
             if (latest.piece().sealed()
                     && latest.leastBytes() < kept.bytes()

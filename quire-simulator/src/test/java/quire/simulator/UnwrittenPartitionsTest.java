@@ -1,0 +1,83 @@
+package quire.simulator;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** No backup has a piece of a partition that was never written, nor of one that came and went between two backups. */
+class UnwrittenPartitionsTest extends RestoreStory {
+    private final SimulatedCluster old = start(1);
+    private final List<SimulatedPartition> events = old.createTopic("shop.events", 24, Map.of("retention.ms", "60000"));
+    private final SimulatedPartition first = events.getFirst();
+    private final int birthJournal = first.journal();
+    private final SimulatedPartition sibling = events.stream()
+            .filter(each -> each != first && each.journal() == birthJournal)
+            .findFirst()
+            .orElseThrow();
+    private final int otherJournal = events.stream()
+            .mapToInt(SimulatedPartition::journal)
+            .filter(journal -> journal != birthJournal)
+            .findFirst()
+            .orElseThrow();
+
+    private void refuseBackupsOf(int journal) {
+        old.bucket().refuse(key -> key.matches("backup/\\w+/" + journal + "/.*"));
+    }
+
+    private Remains.Restored restoreAcceptingLosses() {
+        Remains remains = Remains.of(old);
+        return remains.restore(remains.successor(-1), OptionalLong.empty(), true, BackupWorkload::keepingAll);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void theExpiryOfAMovedPartitionsFirstPieceIsNotBlamedOnThem(int periodsBefore) {
+        first.produce("expires").awaitAcknowledged();
+        first.moveTo(otherJournal);
+        writeFor(60_000 - periodsBefore * PERIOD_MILLIS, first);
+        old.bucket().refuse(key -> key.contains("/catalog/"));
+        old.runUntil(
+                () -> old.bucketWatch().stateAt(sibling.leader(), birthJournal).partition(first.id()) == null,
+                ofSeconds(60));
+        old.runFor(ofMillis(2 * PERIOD_MILLIS));
+
+        assertThat(restoreAcceptingLosses().missing()).isEmpty();
+    }
+
+    @Test
+    void oneThatCameAndWentIsNamed() {
+        comeAndGo();
+
+        assertThat(restoreAcceptingLosses().missing()).anyMatch(line -> line.startsWith("shop.events:"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A backup lists removals by topic", withExceptions = AssertionError.class)
+    void oneThatCameAndWentIsNamedThoughItsJournalHoldsAnotherOfTheTopic() {
+        write(sibling);
+        comeAndGo();
+
+        assertThat(restoreAcceptingLosses().missing()).anyMatch(line -> line.startsWith("shop.events:"));
+    }
+
+    private void comeAndGo() {
+        old.runFor(ofMillis(2 * PERIOD_MILLIS));
+        refuseBackupsOf(birthJournal);
+        write(first);
+        old.runFor(ofMillis(2 * PERIOD_MILLIS));
+        old.bucket().refuse(key -> key.startsWith("backup/"));
+        first.moveTo(otherJournal);
+        deleteRecords(first, 1);
+        old.runFor(ofSeconds(2));
+        refuseBackupsOf(otherJournal);
+        old.runFor(ofMillis(3 * PERIOD_MILLIS));
+    }
+}
