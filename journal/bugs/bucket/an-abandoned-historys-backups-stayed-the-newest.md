@@ -21,4 +21,4 @@ A leader goes on from a manifest only if its log has that position, and the rand
 
 **Cost.** One listing for each backup. The number takes the upper half of the epoch's field in a name, and is raised only from cluster version 4. Before that the backup fails, and the warning says to finalise. Nothing is erased for twelve hours afterwards.
 
-**What stays.** Going back without `--restored` uses offsets again, and nothing tells the two histories' objects apart if a map must be made anew. The other history's objects stay in the bucket until a loss is accepted.
+**What stays.** Going back without `--restored` uses offsets again, which [a new map must allow for](a-new-map-took-an-abandoned-historys-messages.md). The other history's objects stay in the bucket until a loss is accepted.

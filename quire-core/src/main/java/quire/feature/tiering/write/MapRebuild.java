@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.bucket.AtOnce;
 import quire.feature.tiering.bucket.Failures;
@@ -30,7 +31,7 @@ import quire.spi.PieceView;
  * Makes a journal's map anew from its objects' directories. That is needed if the bucket has lost a run, or if an accepted loss has
  * left a state that doesn't know all the objects for which batches were evicted.
  *
- * <p>Any object may be used, even one that never counted: only committed batches are uploaded, and no offset is used twice. But it may
+ * <p>Any object may be used, even one that never counted: only committed batches are uploaded, and no offset is used twice, unless a history has been {@linkplain AbandonedExtents abandoned}. But it may
  * have been rejected as damaged, so it must be read before it displaces its {@linkplain RivalExtents rivals}. The new map covers what has been evicted, as far back as each piece's objects go. What is still on the disks is uploaded again.
  *
  * <p>A listing may leave objects out. So a map with {@linkplain MapGaps gaps} takes several listings that agree, and counts as damaged still: no pass
@@ -56,6 +57,8 @@ final class MapRebuild {
     private FolderListing.@Nullable Found lastRead;
     private final BucketDamage damage;
     private final RivalExtents rivals;
+    private final AbandonedExtents abandoned;
+    private final List<AbandonedExtents.Start> startsToCopy = new ArrayList<>();
     private long storedBytes;
     private long unfoundOffsets;
 
@@ -63,6 +66,7 @@ final class MapRebuild {
         this.term = term;
         this.damage = damage;
         this.rivals = new RivalExtents(term);
+        this.abandoned = new AbandonedExtents(term);
     }
 
     /** A new map has all that is local uploaded again, so the old one gets another try: the bucket may only have had a bad spell. */
@@ -104,6 +108,10 @@ final class MapRebuild {
 
     private CompletableFuture<MapGaps> chainSoundExtents() {
         MapGaps gaps = chainAll();
+        if (!startsToCopy.isEmpty()) {
+            return term.forEach(List.copyOf(startsToCopy), start -> abandoned.copy(start).thenAccept(this::offer))
+                    .thenComposeAsync(_ -> chainSoundExtents(), term.bucket.worker());
+        }
         List<Extent> unread = chains.values().stream()
                 .flatMap(List::stream)
                 .filter(rivals::mustBeRead)
@@ -120,6 +128,7 @@ final class MapRebuild {
 
     private MapGaps chainAll() {
         chains.clear();
+        startsToCopy.clear();
         unfoundOffsets = 0;
         term.state.partitions().stream().filter(Partition::hasEvicted).forEach(this::chain);
         var gaps = new MapGaps(term);
@@ -176,6 +185,10 @@ final class MapRebuild {
         } else {
             lastRead = object;
         }
+        offer(extents);
+    }
+
+    private synchronized void offer(List<Extent> extents) {
         extents.forEach(extent ->
                 found.computeIfAbsent(extent.piece(), _ -> new ArrayList<>()).add(extent));
     }
@@ -184,10 +197,6 @@ final class MapRebuild {
     private void chain(Partition piece) {
         long localStart = piece.localStart();
         long start = piece.startOffset();
-        record Link(Extent extent, long chainedFrom) {}
-        Comparator<Link> byWorth =
-                Comparator.comparingLong(Link::chainedFrom).reversed().thenComparing(Link::extent, BY_AGE);
-        NavigableMap<Long, Link> byEnd = new TreeMap<>();
         List<Extent> offered = found.getOrDefault(PieceKey.of(piece), List.of()).stream()
                 .sorted(Extent.ORDER.thenComparing(BY_AGE))
                 .filter(extent ->
@@ -198,22 +207,43 @@ final class MapRebuild {
                         || extent.span().endOffset() <= localStart)
                 .toList();
         rivals.findAmong(offered);
-        offered.stream().filter(extent -> !rivals.isDamaged(extent)).forEachOrdered(extent -> {
+        List<Extent> sound = offered.stream().filter(extent -> !rivals.isDamaged(extent)).toList();
+        // Another history may give only what lies before all that this one has.
+        long ownFrom = chainedFrom(link(sound.stream().filter(extent -> !abandoned.contains(extent)), start, localStart), start, localStart);
+        sound.stream()
+                .filter(extent -> abandoned.contains(extent) && Math.max(start, extent.span().baseOffset()) < ownFrom && ownFrom < extent.span().endOffset())
+                .map(extent -> new AbandonedExtents.Start(extent, ownFrom))
+                .filter(each -> !abandoned.hasTried(each))
+                .forEach(startsToCopy::add);
+        List<Extent> chain = link(sound.stream().filter(extent -> !abandoned.contains(extent) || extent.span().endOffset() <= ownFrom), start, localStart);
+        unfoundOffsets += chainedFrom(chain, start, localStart) - start;
+        if (!chain.isEmpty()) {
+            chains.put(PieceKey.of(piece), chain);
+        }
+    }
+
+    private static long chainedFrom(List<Extent> chain, long start, long localStart) {
+        return chain.isEmpty() ? localStart : Math.max(start, chain.getFirst().span().baseOffset());
+    }
+
+    /** @param extents in the order of their ends */
+    private static List<Extent> link(Stream<Extent> extents, long start, long localStart) {
+        record Link(Extent extent, long chainedFrom) {}
+        Comparator<Link> byWorth =
+                Comparator.comparingLong(Link::chainedFrom).reversed().thenComparing(Link::extent, BY_AGE);
+        NavigableMap<Long, Link> byEnd = new TreeMap<>();
+        extents.forEachOrdered(extent -> {
             long base = extent.span().baseOffset();
             long from = byEnd.get(base) instanceof Link before ? before.chainedFrom() : Math.max(base, start);
             byEnd.merge(extent.span().endOffset(), new Link(extent, from), BinaryOperator.maxBy(byWorth));
         });
-        Link last = byEnd.tailMap(localStart).values().stream().max(byWorth).orElse(null);
-        unfoundOffsets += (last == null ? localStart : last.chainedFrom()) - start;
         List<Extent> chain = new ArrayList<>();
-        for (Link link = last;
+        for (Link link = byEnd.tailMap(localStart).values().stream().max(byWorth).orElse(null);
                 link != null;
                 link = byEnd.get(link.extent().span().baseOffset())) {
             chain.add(link.extent());
         }
-        if (!chain.isEmpty()) {
-            chains.put(PieceKey.of(piece), chain.reversed());
-        }
+        return chain.reversed();
     }
 
     /** The used objects' dead extents are listed too, where they fit, so that they are reclaimed and erased. */

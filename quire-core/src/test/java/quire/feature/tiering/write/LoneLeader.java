@@ -227,6 +227,10 @@ final class LoneLeader {
         commit(new Payload.Batch(pieceId, batch));
     }
 
+    List<CommittedBatch> batchesOf(long pieceId) {
+        return batches.getOrDefault(pieceId, List.of());
+    }
+
     private long bytesEver(long pieceId) {
         return state.partition(pieceId) instanceof PieceView piece ? piece.bytesEver() : 0;
     }
@@ -246,7 +250,7 @@ final class LoneLeader {
             return List.of();
         }
         List<CommittedBatch> wanted =
-                batches.getOrDefault(range.partitionId(), List.of()).subList((int) range.from(), (int) range.to());
+                batchesOf(range.partitionId()).subList((int) range.from(), (int) range.to());
         return wanted.stream()
                 .takeWhile(batch -> batch.bytesBefore() - wanted.getFirst().bytesBefore() < maxBytes)
                 .toList();
@@ -323,7 +327,7 @@ final class LoneLeader {
                         .map(Span::of)
                         .toList())
                 .isNotEmpty()
-                .isEqualTo(batches.getOrDefault(pieceId, List.of()).stream()
+                .isEqualTo(batchesOf(pieceId).stream()
                         .map(Span::of)
                         .toList());
     }

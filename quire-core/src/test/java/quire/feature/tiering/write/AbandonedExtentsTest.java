@@ -1,0 +1,77 @@
+package quire.feature.tiering.write;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofHours;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.feature.tiering.object.Extent;
+import quire.feature.tiering.object.ObjectName;
+import quire.feature.tiering.object.ObjectWriter;
+import quire.model.entry.CommittedBatch;
+import quire.model.metadata.JournalKind;
+
+/** The leader has gone back to a copy of its folder. The history that it has left wrote to the same offsets, in a later epoch. */
+class AbandonedExtentsTest {
+    private final LoneLeader leader = new LoneLeader(64 << 10, JournalKind.HOT);
+    private final LoneLeader other = new LoneLeader(64 << 10, JournalKind.HOT);
+    private final long piece = leader.createTopic(1, ofDays(7)).partitionId(0);
+
+    private void goBackAfterTheOtherHistoryHasMerged(int shared, int abandoned) {
+        for (int i = 0; i < shared; i++) {
+            leader.write(piece, 500);
+            other.write(piece, 500);
+        }
+        for (int i = 0; i < abandoned; i++) {
+            other.write(piece, 300);
+        }
+        leader.runFor(ofHours(2));
+        var merged = new ObjectWriter(new ObjectName(1, 0, 2, 99, 0), 1 << 10);
+        for (CommittedBatch batch : other.batchesOf(piece)) {
+            merged.add(leader.extentsOf(piece).getFirst().piece(), batch);
+        }
+        var _ = merged.finish().store(leader.service.bucket);
+    }
+
+    private void loseTheMapAnd(Extent... extents) {
+        leader.tiers().map().runs().forEach(run -> leader.bucket.objects().remove(run.object().key()));
+        for (Extent extent : extents) {
+            leader.bucket.objects().remove(extent.place().object().key());
+        }
+        leader.runFor(ofHours(7));
+        assertThat(leader.tiers().rebuiltPosition()).isPositive();
+    }
+
+    private void writeAndEvict(int count) {
+        for (int i = 0; i < count; i++) {
+            leader.write(piece, 100);
+        }
+        leader.runFor(ofHours(2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "2, true", "4, true", "2, false", "4, false"})
+    void aNewMapTakesOnlyTheSharedMessagesFromTheOtherHistory(int evictedSince, boolean isFirstObjectGone) {
+        goBackAfterTheOtherHistoryHasMerged(5, 4);
+        writeAndEvict(evictedSince);
+
+        loseTheMapAnd(leader.extentsOf(piece).stream().limit(isFirstObjectGone ? 1 : 0).toArray(Extent[]::new));
+        writeAndEvict(6);
+
+        leader.assertAllIsInTheBucket(piece);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing records where the two histories parted", withExceptions = AssertionError.class)
+    void theOtherHistoryDoesNotStandInForAnObjectThatTheBucketHasLostSince() {
+        goBackAfterTheOtherHistoryHasMerged(5, 4);
+        writeAndEvict(2);
+
+        loseTheMapAnd(leader.extentsOf(piece).getLast());
+
+        assertThat(leader.extentsOf(piece)).noneMatch(extent -> extent.span().endOffset() > 5);
+    }
+}
