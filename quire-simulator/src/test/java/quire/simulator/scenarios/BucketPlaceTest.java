@@ -106,7 +106,9 @@ class BucketPlaceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The copy holds the marks of the nodes' present runs", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "The copy holds the marks of the nodes' present runs",
+            withExceptions = AssertionError.class)
     void aNodeThatIsRestartedOnACopyOfTheLiveBucketPutsNothingOnlyThere() {
         SimulatedCluster cluster = start(4);
         SimulatedPartition orders = cluster.createPartition("shop.orders");
@@ -122,7 +124,11 @@ class BucketPlaceTest {
         orders.fill(20);
         cluster.runFor(ofSeconds(30));
 
-        assertThat(cluster.bucketWatch().extentsOf(cluster.bucketWatch().stateAt(orders.leader(), orders.journal()).machine(Tiers.TYPE).map()))
+        assertThat(cluster.bucketWatch()
+                        .extentsOf(cluster.bucketWatch()
+                                .stateAt(orders.leader(), orders.journal())
+                                .machine(Tiers.TYPE)
+                                .map()))
                 .allMatch(extent -> objects.containsKey(extent.place().object().key()));
     }
 

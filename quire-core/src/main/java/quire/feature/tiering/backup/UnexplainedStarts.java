@@ -50,7 +50,8 @@ final class UnexplainedStarts {
         Set<Long> held = earlier.contents().pieces().stream()
                 .map(saved -> Topic.numberOf(saved.id()))
                 .collect(Collectors.toSet());
-        held.forEach(number -> shown.computeIfAbsent(number, _ -> ConcurrentHashMap.newKeySet()).add(journal));
+        held.forEach(number -> shown.computeIfAbsent(number, _ -> ConcurrentHashMap.newKeySet())
+                .add(journal));
         earlier.contents().removals().latest().stream()
                 .filter(last -> originMillis + last.timeMillis() > statedMillis && !held.contains(last.topicNumber()))
                 .forEach(last -> dropped.computeIfAbsent(last.topicNumber(), _ -> ConcurrentHashMap.newKeySet())
@@ -88,10 +89,12 @@ final class UnexplainedStarts {
             long id = topic.partitionId(index);
             Set<Integer> droppers = mayHaveExpired ? Set.of() : dropped.getOrDefault(Topic.numberOf(id), Set.of());
             if (!(partitions.latestOf(id) instanceof Latest latest)) {
-                // A piece that the manifests show explains the drop, and is judged by itself. But tables that were moved
+                // A piece that the manifests show explains the drop, and is judged by itself. But tables that were
+                // moved
                 // together are also cleaned together.
                 int journal = topic.birthJournal(index);
-                boolean isExplained = !kept.compacts() && shown.getOrDefault(Topic.numberOf(id), Set.of()).contains(journal);
+                boolean isExplained = !kept.compacts()
+                        && shown.getOrDefault(Topic.numberOf(id), Set.of()).contains(journal);
                 return lacksManifests || (droppers.contains(journal) && !isExplained);
             }
             if (latest.piece().sealed()

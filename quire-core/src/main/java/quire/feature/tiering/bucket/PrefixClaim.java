@@ -175,10 +175,8 @@ final class PrefixClaim {
 
     /** Until the prefix is held the checks come too fast to count against a node. */
     private void attend(RunMarks found, NodeMarks marks) {
-        attendance = (isHeld ? attendance : Attendance.UNKNOWN)
-                .next(
-                        found,
-                        marks.fingerprintOf(service.catalogSecret()));
+        attendance =
+                (isHeld ? attendance : Attendance.UNKNOWN).next(found, marks.fingerprintOf(service.catalogSecret()));
     }
 
     private static CompletableFuture<RunMarks> read(NodeMarks marks, ClusterRoll roll) {

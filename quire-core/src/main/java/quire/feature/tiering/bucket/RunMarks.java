@@ -50,8 +50,12 @@ record RunMarks(NodeMarks.Listing listed, ClusterRoll roll) {
     List<Integer> users() {
         Map<Integer, String> marked = listed.fingerprints();
         Stream<Integer> others = roll.nodes().entrySet().stream()
-                .filter(node ->
-                        node.getValue().incarnation().isPresent() ? listed.names().contains(nameOf(node.getKey(), node.getValue().incarnation().getAsLong())) : marked.containsKey(node.getKey()))
+                .filter(node -> node.getValue().incarnation().isPresent()
+                        ? listed.names()
+                                .contains(nameOf(
+                                        node.getKey(),
+                                        node.getValue().incarnation().getAsLong()))
+                        : marked.containsKey(node.getKey()))
                 .map(Map.Entry::getKey);
         return Stream.concat(Stream.of(roll.self().node()), others)
                 .distinct()

@@ -9,11 +9,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import quire.feature.tiering.bucket.Failures;
-import quire.model.budget.Work;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.ObjectReader;
 import quire.feature.tiering.object.ObjectWriter;
+import quire.model.budget.Work;
 import quire.model.entry.CommittedBatch;
 
 /**
@@ -53,7 +53,8 @@ final class AbandonedExtents {
         return term.inTurn(Work.PROOF, start.extent.place().length())
                 .thenCompose(_ -> term.repeat(() -> copySome(start, offset, writer)))
                 .thenApply(_ -> offset.get() == start.endOffset)
-                .exceptionallyCompose(failure -> Failures.isLoss(failure) ? completedFuture(false) : failedFuture(failure))
+                .exceptionallyCompose(
+                        failure -> Failures.isLoss(failure) ? completedFuture(false) : failedFuture(failure))
                 .thenCompose(isWhole -> isWhole ? store(writer.finish()) : completedFuture(List.<Extent>of()))
                 .whenComplete((_, _) -> writer.release());
     }
@@ -61,7 +62,9 @@ final class AbandonedExtents {
     private CompletableFuture<Boolean> copySome(Start start, AtomicLong offset, ObjectWriter writer) {
         int readBytes = term.bucket.settings().blockBytes();
         return term.bucket
-                .checked(term.bucket.bucket(), bytes -> new ObjectReader(bytes).read(start.extent, offset.get(), readBytes))
+                .checked(
+                        term.bucket.bucket(),
+                        bytes -> new ObjectReader(bytes).read(start.extent, offset.get(), readBytes))
                 .thenApplyAsync(
                         batches -> {
                             for (CommittedBatch batch : batches) {

@@ -109,7 +109,9 @@ final class MapRebuild {
     private CompletableFuture<MapGaps> chainSoundExtents() {
         MapGaps gaps = chainAll();
         if (!startsToCopy.isEmpty()) {
-            return term.forEach(List.copyOf(startsToCopy), start -> abandoned.copy(start).thenAccept(this::offer))
+            return term.forEach(
+                            List.copyOf(startsToCopy),
+                            start -> abandoned.copy(start).thenAccept(this::offer))
                     .thenComposeAsync(_ -> chainSoundExtents(), term.bucket.worker());
         }
         List<Extent> unread = chains.values().stream()
@@ -207,15 +209,26 @@ final class MapRebuild {
                         || extent.span().endOffset() <= localStart)
                 .toList();
         rivals.findAmong(offered);
-        List<Extent> sound = offered.stream().filter(extent -> !rivals.isDamaged(extent)).toList();
+        List<Extent> sound =
+                offered.stream().filter(extent -> !rivals.isDamaged(extent)).toList();
         // Another history may give only what lies before all that this one has.
-        long ownFrom = chainedFrom(link(sound.stream().filter(extent -> !abandoned.contains(extent)), start, localStart), start, localStart);
+        long ownFrom = chainedFrom(
+                link(sound.stream().filter(extent -> !abandoned.contains(extent)), start, localStart),
+                start,
+                localStart);
         sound.stream()
-                .filter(extent -> abandoned.contains(extent) && Math.max(start, extent.span().baseOffset()) < ownFrom && ownFrom < extent.span().endOffset())
+                .filter(extent -> abandoned.contains(extent)
+                        && Math.max(start, extent.span().baseOffset()) < ownFrom
+                        && ownFrom < extent.span().endOffset())
                 .map(extent -> new AbandonedExtents.Start(extent, ownFrom))
                 .filter(each -> !abandoned.hasTried(each))
                 .forEach(startsToCopy::add);
-        List<Extent> chain = link(sound.stream().filter(extent -> !abandoned.contains(extent) || extent.span().endOffset() <= ownFrom), start, localStart);
+        List<Extent> chain = link(
+                sound.stream()
+                        .filter(extent ->
+                                !abandoned.contains(extent) || extent.span().endOffset() <= ownFrom),
+                start,
+                localStart);
         unfoundOffsets += chainedFrom(chain, start, localStart) - start;
         if (!chain.isEmpty()) {
             chains.put(PieceKey.of(piece), chain);
@@ -223,7 +236,9 @@ final class MapRebuild {
     }
 
     private static long chainedFrom(List<Extent> chain, long start, long localStart) {
-        return chain.isEmpty() ? localStart : Math.max(start, chain.getFirst().span().baseOffset());
+        return chain.isEmpty()
+                ? localStart
+                : Math.max(start, chain.getFirst().span().baseOffset());
     }
 
     /** @param extents in the order of their ends */
@@ -238,7 +253,8 @@ final class MapRebuild {
             byEnd.merge(extent.span().endOffset(), new Link(extent, from), BinaryOperator.maxBy(byWorth));
         });
         List<Extent> chain = new ArrayList<>();
-        for (Link link = byEnd.tailMap(localStart).values().stream().max(byWorth).orElse(null);
+        for (Link link =
+                        byEnd.tailMap(localStart).values().stream().max(byWorth).orElse(null);
                 link != null;
                 link = byEnd.get(link.extent().span().baseOffset())) {
             chain.add(link.extent());

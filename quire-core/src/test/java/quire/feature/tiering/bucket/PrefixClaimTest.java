@@ -190,8 +190,7 @@ class PrefixClaimTest {
 
         BucketService odd = start(3, "production/", 1);
 
-        assertThat(odd.warnings())
-.isEmpty();
+        assertThat(odd.warnings()).isEmpty();
         assertThat(odd.mayWrite()).isTrue();
         assertThat(warningsOf(1)).isEmpty();
     }

@@ -37,7 +37,10 @@ class AbandonedExtentsTest {
     }
 
     private void loseTheMapAnd(Extent... extents) {
-        leader.tiers().map().runs().forEach(run -> leader.bucket.objects().remove(run.object().key()));
+        leader.tiers()
+                .map()
+                .runs()
+                .forEach(run -> leader.bucket.objects().remove(run.object().key()));
         for (Extent extent : extents) {
             leader.bucket.objects().remove(extent.place().object().key());
         }
@@ -58,7 +61,9 @@ class AbandonedExtentsTest {
         goBackAfterTheOtherHistoryHasMerged(5, 4);
         writeAndEvict(evictedSince);
 
-        loseTheMapAnd(leader.extentsOf(piece).stream().limit(isFirstObjectGone ? 1 : 0).toArray(Extent[]::new));
+        loseTheMapAnd(leader.extentsOf(piece).stream()
+                .limit(isFirstObjectGone ? 1 : 0)
+                .toArray(Extent[]::new));
         writeAndEvict(6);
 
         leader.assertAllIsInTheBucket(piece);

@@ -249,8 +249,7 @@ final class LoneLeader {
         if (!canReadItsDisk || range.from() < state.localStart(range.partitionId())) {
             return List.of();
         }
-        List<CommittedBatch> wanted =
-                batchesOf(range.partitionId()).subList((int) range.from(), (int) range.to());
+        List<CommittedBatch> wanted = batchesOf(range.partitionId()).subList((int) range.from(), (int) range.to());
         return wanted.stream()
                 .takeWhile(batch -> batch.bytesBefore() - wanted.getFirst().bytesBefore() < maxBytes)
                 .toList();
@@ -327,9 +326,7 @@ final class LoneLeader {
                         .map(Span::of)
                         .toList())
                 .isNotEmpty()
-                .isEqualTo(batchesOf(pieceId).stream()
-                        .map(Span::of)
-                        .toList());
+                .isEqualTo(batchesOf(pieceId).stream().map(Span::of).toList());
     }
 
     /** In all objects, retired or not. It leaves out the formats' own bytes, which tiny batches would exaggerate. */
