@@ -30,9 +30,22 @@ Four facts in the library's source decide what can work.
 - A kafkajs producer's connections end with a reset, also at a kill, so that a shared alias doesn't become the bootstrap address (fact 4).
 - An alias is used for 6 minutes, and listed for 12. If it went at once, the `send`s that wait for it would fail, and their retry would skip the node itself.
 - A node that has just started doesn't know when leaders changed, and so counts every change as recent.
-- A connection that asks for the same aliases for 3 s on end, while no failure is pending, can't reach them. It gets the nodes, with other racks if it has written. So does a producer for which no spelling exists.
+- Where a host has no other spelling, a connection that has written gets that node with another rack.
 
 While a cluster is half 0.4.0, a refresh gets whichever answer its node gives, so 0.4.0's losses can occur until the last node is upgraded. Nothing is stored or sent between nodes.
+
+## A client that can't reach the aliases
+
+At first, a connection that asked for the same aliases for 3 s on end was taken to be unable to reach them, and got the nodes. That guess was wrong for any producer that refreshes often, and [lost messages with no fault](../bugs/producers/the-aliases-came-and-went.md).
+
+| option | verdict |
+|---|---|
+| Count only asks that are very close together | Not built. Overlapping `send`s and a short `metadataMaxAge` ask just as fast, and a retry backs off to seconds |
+| Never fall back for an address and client id that has reached an alias | Not built. Only the node that it reached knows, and kafkajs asks any node. A healthy client that doesn't use the changed partitions reaches none |
+| Count only asks that follow a refusal | Not built. A client that can't connect is never refused |
+| **No fallback** | Chosen. Any fallback is decided by one node or connection, so the answers differ, and that is what loses messages |
+
+The cost is that such a client gets errors for the changed partitions for 6 minutes, where 0.4.0 served it. Its own `socketFactory` can undo the spelling, which keeps the protection too. Other clients that are set to Kafka 2.0 need a later version set.
 
 ## Figures
 

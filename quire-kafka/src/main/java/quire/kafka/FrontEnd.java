@@ -72,7 +72,7 @@ public final class FrontEnd {
         var leaderChanges = new LeaderChanges(broker, clock::nanos);
         broker.listen(leaderChanges);
         loops.getFirst().execute(() -> leaderChanges.keepSampling(loops.getFirst()));
-        Supplier<BrokerAliases> aliases = () -> new BrokerAliases(
+        var aliases = new BrokerAliases(
                 leaderChanges, address -> tls == null || tls.folder().showsClientsMapped(address));
 
         List<ApiSpec> apis = new ArrayList<>(groupApis);

@@ -224,7 +224,23 @@ class BrokerAliasesTest {
         assertThat(leaders(topic.name()).getFirst().nodeId()).isNotEqualTo(plain.nodeId());
     }
 
+    /** If it changed, kafkajs would disconnect the aliases, and its retry of their sends would skip the nodes that have answered. */
     @Test
+    void aProducerThatAsksAgainAndAgainGetsTheSameAnswer() throws SocketException {
+        write();
+        node.broker.setLeader(1, OTHER_NODE);
+        MetadataResponseData first = ask(WIDE);
+
+        for (int refresh = 0; refresh < 10; refresh++) {
+            assertThat(client.staysSilentFor(500)).isTrue();
+            assertThat(ask(WIDE)).isEqualTo(first);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Nothing tells it from a producer that refreshes often, which would lose messages",
+            withExceptions = AssertionError.class)
     void aProducerThatCannotReachTheAliasesIsGivenTheNodesWithOtherRacks() {
         write();
         node.broker.setLeader(1, OTHER_NODE);

@@ -89,11 +89,6 @@ final class AliasPlan {
         }
     }
 
-    /** The same for two plans only if the same nodes lead what their aliases stand for. */
-    long fingerprint() {
-        return aliases.values().stream().mapToLong(alias -> alias.hashOfLed).sum();
-    }
-
     /** Lists the aliases, and returns the one to show as each partition's leader, for those that have one. */
     Long2IntMap addAliases() {
         aliases.forEach((id, alias) -> {
@@ -109,14 +104,10 @@ final class AliasPlan {
         return aliasByPartition;
     }
 
-    /**
-     * Marks the racks of the nodes themselves, where no alias can stand in. That has kafkajs replace all but its bootstrap broker.
-     *
-     * @param areAliasesListed whether {@link #addAliases} sees to the nodes whose hosts have other spellings
-     */
-    void markNodes(boolean areAliasesListed) {
+    /** Marks the racks of the nodes whose hosts have no other spelling. That has kafkajs replace all but its bootstrap broker. */
+    void markNodes() {
         aliases.forEach((id, alias) -> {
-            if (alias.hashOfLed != 0 && (!areAliasesListed || id % IDS_PER_NODE == 0)) {
+            if (alias.hashOfLed != 0 && id % IDS_PER_NODE == 0) {
                 nodeOf(id).setRack(marked(nodeOf(id).rack(), alias.hashOfLed));
             }
         });

@@ -112,7 +112,7 @@ public final class LeaderChanges implements ClusterView.Listener {
         return old == null ? -1 : old.getValue();
     }
 
-    long elapsedNanos() {
+    private long elapsedNanos() {
         return nanos.getAsLong() - originNanos;
     }
 }

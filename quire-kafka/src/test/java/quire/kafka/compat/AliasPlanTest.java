@@ -97,7 +97,7 @@ class AliasPlanTest {
         AliasPlan plan = plan("::1", changes);
 
         assertThat(plan.addAliases()).isEmpty();
-        plan.markNodes(true);
+        plan.markNodes();
 
         assertThat(brokers)
                 .singleElement()

@@ -47,13 +47,13 @@ public final class MetadataApi implements Endpoint {
         this.aliases = aliases;
     }
 
-    public static ApiSpec spec(PartitionLocator locator, TopicAdmin admin, Supplier<BrokerAliases> aliases) {
+    public static ApiSpec spec(PartitionLocator locator, TopicAdmin admin, BrokerAliases aliases) {
         return ApiSpec.perConnection(
                 ApiKeys.METADATA,
                 NameFields.of("topics.name"),
                 Cost.ofSurvey(MAX_FRAME_BYTES, Cost.Reply.OPEN_ENDED),
                 OnDisconnect.SKIP,
-                (_, caller) -> new MetadataApi(locator.seenBy(caller), admin, aliases.get()));
+                (_, caller) -> new MetadataApi(locator.seenBy(caller), admin, aliases));
     }
 
     @Override
@@ -89,8 +89,7 @@ public final class MetadataApi implements Endpoint {
         CompletableFuture<Boolean> caughtUp = locator.broker().hasJustWoken() ? locator.sync() : locator.syncBriefly();
         return caughtUp.thenComposeAsync(
                 isCurrent -> areKnown(wanted)
-                        ? oncePinned(
-                                inFlight, wanted, isCurrent, () -> describeKnown(inFlight, request, wanted, isCurrent))
+                        ? oncePinned(inFlight, wanted, isCurrent, () -> describeKnown(inFlight, request, wanted))
                         : describeForCertain(inFlight, request, wanted),
                 inFlight.context().executor());
     }
@@ -101,15 +100,12 @@ public final class MetadataApi implements Endpoint {
 
     /** A topic that goes meanwhile isn't known to be missing: its name may have been given to a new one. */
     private CompletableFuture<MetadataResponseData> describeKnown(
-            InFlightRequest inFlight,
-            MetadataRequestData request,
-            List<MetadataRequestTopic> wanted,
-            boolean isCurrent) {
+            InFlightRequest inFlight, MetadataRequestData request, List<MetadataRequestTopic> wanted) {
         var verdict = locator.verdictOnLeadersOf(() -> journalsOf(wanted));
         return verdict == null
-                ? reply(inFlight, request, wanted, false, isCurrent)
+                ? reply(inFlight, request, wanted, false)
                 : verdict.thenComposeAsync(
-                        _ -> reply(inFlight, request, wanted, false, false),
+                        _ -> reply(inFlight, request, wanted, false),
                         inFlight.context().executor());
     }
 
@@ -125,8 +121,8 @@ public final class MetadataApi implements Endpoint {
                                 : WatchedFuture.completedFuture(synced),
                         inFlight.context().executor())
                 .thenComposeAsync(
-                        certain -> oncePinned(
-                                inFlight, wanted, certain, () -> reply(inFlight, request, wanted, certain, certain)),
+                        certain ->
+                                oncePinned(inFlight, wanted, certain, () -> reply(inFlight, request, wanted, certain)),
                         inFlight.context().executor());
     }
 
@@ -151,13 +147,8 @@ public final class MetadataApi implements Endpoint {
                 .toList();
     }
 
-    /** @param isSettled see {@link BrokerAliases#apply} */
     private CompletableFuture<MetadataResponseData> reply(
-            InFlightRequest inFlight,
-            MetadataRequestData request,
-            List<MetadataRequestTopic> wanted,
-            boolean certain,
-            boolean isSettled) {
+            InFlightRequest inFlight, MetadataRequestData request, List<MetadataRequestTopic> wanted, boolean certain) {
         List<@Nullable Topic> found = new ArrayList<>();
         long partitions = 0;
         for (MetadataRequestTopic each : wanted) {
@@ -179,7 +170,7 @@ public final class MetadataApi implements Endpoint {
         }
         MetadataResponseData response = reply.response();
         List<Topic> topics = found.stream().flatMap(Stream::ofNullable).toList();
-        reply.showLeadersAs(aliases.apply(inFlight, response.brokers(), topics, reply.routing(), isSettled));
+        reply.showLeadersAs(aliases.apply(inFlight, response.brokers(), topics, reply.routing()));
         return WatchedFuture.completedFuture(response);
     }
 
