@@ -12,4 +12,9 @@ Its messages count as read from disk meanwhile, and are given back if it is refu
 
 **Test.** `AdmissionTest`.
 
+**A bug in that fix,** found by an independent test of SQS: 100 clients that read each reply at once drained messages of 1 MB through a node with a heap of 512 MB, and 43 to 64 receives got 503, some at once.
+The receives that were under way together brought more than may wait for room, and the rest were refused. Such a receive now gives its messages back and polls again, which waits for room before it asks the leader.
+That alone left one refusal in 600, after 8 s: the line moves only below half the limit, and newcomers, who are served up to the whole limit, kept passing it. They now let the waiting replies go first.
+Holding receives whenever the memory for reads is scarce was rejected, since the tenant's Kafka consumers can keep it so. The test is `LargeReceivesTest`. A message that is given back is read twice, and owed twice to `bytes-out`.
+
 **Cost.** A tenant's large receives are built a few at a time, as they were in effect, since they share one thread.

@@ -35,7 +35,11 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
     private record Change(ReceiptHandle handle, int hideMillis) {}
 
     private record Asked(
-            int most, OptionalInt hideSeconds, OptionalInt waitSeconds, Selection selection, long sinceNanos) {}
+            int most, OptionalInt hideSeconds, OptionalInt waitSeconds, Selection selection, long sinceNanos) {
+        long waitedMillis(SqsCall call) {
+            return TimeUnit.NANOSECONDS.toMillis(call.loop().clock().nanos() - sinceNanos);
+        }
+    }
 
     /** The names of the attributes that a receive asks for. */
     private record Selection(List<String> system, List<String> own) {
@@ -88,25 +92,36 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
                         call.loop().clock().nanos()));
     }
 
-    /** It begins again, for the rest of its wait, if it has gone by a visibility timeout that the queue no longer has. */
+    /**
+     * It begins again, for the rest of its wait, if it has gone by a visibility timeout that the queue no longer has, or if its messages
+     * were {@linkplain #isCrowdedOut crowded out}.
+     */
     private CompletableFuture<Map<String, Object>> poll(SqsCall call, String name, Asked asked) {
         return queues.with(call, name, AclOperation.READ, topic -> {
             int waitMillis = 1000 * asked.waitSeconds.orElse(QueueAttribute.WAIT.of(topic));
-            long waitedMillis =
-                    TimeUnit.NANOSECONDS.toMillis(call.loop().clock().nanos() - asked.sinceNanos);
             var wanted = new SqsDesk.Wanted(
                     asked.most,
                     Math.min(MAX_REPLY_BYTES, call.tenancy.share().replies().allowance()),
                     1000 * asked.hideSeconds.orElse(QueueAttribute.VISIBILITY.of(topic)),
-                    waitMillis == 0 ? 0 : (int) Math.max(1, waitMillis - waitedMillis));
+                    waitMillis == 0 ? 0 : (int) Math.max(1, waitMillis - asked.waitedMillis(call)));
             List<QueueAttribute> used = asked.hideSeconds.isPresent() ? List.of() : List.of(QueueAttribute.VISIBILITY);
             SqsDesk.Poll poll = desk.receive(topic, wanted, queues.unlessOutdated(readerOf(call, topic), topic, used));
             call.whenHurried(poll::hurry);
             return poll.answer()
                     .thenComposeAsync(
-                            answer -> answer.result() == SqsResult.OUTDATED
-                                    ? poll(call, name, asked)
-                                    : deliver(call, topic, QueueAccess.requireOk(answer), asked.selection),
+                            answer -> {
+                                if (answer.result() == SqsResult.OUTDATED) {
+                                    return poll(call, name, asked);
+                                }
+                                call.tenancy.share().replies().letBuildersGoFirst();
+                                if (isCrowdedOut(call, answer)
+                                        && asked.waitedMillis(call) < Math.max(waitMillis, SqsCall.PATIENCE_MILLIS)) {
+                                    call.tenancy.allowance().oweForRead(topic, answer.sizeBytes());
+                                    desk.giveBack(topic, answer.deliveries());
+                                    return poll(call, name, asked);
+                                }
+                                return deliver(call, topic, QueueAccess.requireOk(answer), asked.selection);
+                            },
                             call.loop());
         });
     }
@@ -115,12 +130,29 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
         SqsDesk.Client client = QueueAccess.clientOf(call, topic, AclOperation.READ, false);
         return () -> {
             SqsResult admission = client.admit();
-            Share share = call.tenancy.share();
-            // One that holds nothing may still be given a small reply, whatever others have left unread.
-            boolean mustWait = (share.replies().isExhausted() && !share.holdsNothingRead())
+            boolean mustWait = mustWaitForRoom(call.tenancy.share())
                     || call.tenancy.allowance().readDebtMillis(topic) > 0;
             return admission == SqsResult.OK && mustWait ? SqsResult.THROTTLED : admission;
         };
+    }
+
+    /** One that holds nothing may still be given a small reply, whatever others have left unread. */
+    private static boolean mustWaitForRoom(Share share) {
+        return share.replies().isExhausted() && !share.holdsNothingRead();
+    }
+
+    /** Whether receives that were under way beside it have taken even the room to wait in. Its next try is then held until there is some. */
+    private static boolean isCrowdedOut(SqsCall call, SqsAnswer answer) {
+        Share share = call.tenancy.share();
+        return !answer.deliveries().isEmpty()
+                && !share.replies().affords(mostReplyBytes(answer))
+                && share.diskReads().isExhausted()
+                && mustWaitForRoom(share);
+    }
+
+    private static int mostReplyBytes(SqsAnswer answer) {
+        return REPLY_BYTES_PER_BYTE * answer.sizeBytes()
+                + REPLY_BYTES_PER_MESSAGE * answer.deliveries().size();
     }
 
     /** Messages that can't be sent are made visible again, since some frameworks hide theirs for half an hour. */
@@ -163,8 +195,7 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
     /** Messages that wait for room for their reply count as read from disk. */
     private static CompletableFuture<Void> awaitRoom(SqsCall call, SqsAnswer answer) {
         int bytes = answer.sizeBytes();
-        int mostBytes = REPLY_BYTES_PER_BYTE * bytes
-                + REPLY_BYTES_PER_MESSAGE * answer.deliveries().size();
+        int mostBytes = mostReplyBytes(answer);
         if (call.tenancy.share().replies().affords(mostBytes)) {
             return call.reserveReply(mostBytes);
         }

@@ -123,14 +123,14 @@ final class SqsCall {
             holdForReply(mostBytes);
             reserved.complete(null);
         };
-        Runnable giveUp = () -> {
-            replies.leaveLine(turn);
-            reserved.completeExceptionally(SqsError.REQUEST_THROTTLED.because(NO_ROOM_FOR_REPLIES));
-        };
-        replies.joinLine(turn);
+        Runnable giveUp = () -> reserved.completeExceptionally(SqsError.REQUEST_THROTTLED.because(NO_ROOM_FOR_REPLIES));
+        replies.joinLineToBuild(turn);
         Runnable cancelTimer = loop().after(PATIENCE_MILLIS, giveUp);
         whenHurried(giveUp);
-        return reserved.whenComplete((_, _) -> cancelTimer.run());
+        return reserved.whenComplete((_, _) -> {
+            replies.leaveLineToBuild(turn);
+            cancelTimer.run();
+        });
     }
 
     /** Replaces what the reply was held to take of its tenant's memory. */

@@ -1,5 +1,8 @@
 package quire.kafka.net.share;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
 /**
  * A share of the memory for replies, from when they are read or built until their sockets take them. Any thread may ask
  * how full it is.
@@ -16,6 +19,9 @@ public final class ReplyMemory extends FetchMemory {
 
     private final boolean isTenants;
 
+    /** Those in the line who have their messages already, and so need no more room than a newcomer does. */
+    private final SequencedSet<Runnable> builders = new LinkedHashSet<>(0);
+
     /** @param isTenants false for the one share of all the connections that no tenant has logged in on */
     ReplyMemory(MemoryPool pool, boolean isTenants) {
         super(pool);
@@ -29,6 +35,25 @@ public final class ReplyMemory extends FetchMemory {
 
     public boolean affords(int replyBytes) {
         return !isExhausted() || (replyBytes <= LIGHT_BYTES && !isFull());
+    }
+
+    public void joinLineToBuild(Runnable task) {
+        builders.add(task);
+        joinLine(task);
+    }
+
+    public void leaveLineToBuild(Runnable task) {
+        builders.remove(task);
+        leaveLine(task);
+    }
+
+    /** For a newcomer to call first. The line moves only below half the limit, which newcomers could keep it from reaching. */
+    public void letBuildersGoFirst() {
+        while (!builders.isEmpty() && !isExhausted()) {
+            Runnable oldest = builders.getFirst();
+            leaveLineToBuild(oldest);
+            oldest.run();
+        }
     }
 
     @Override
