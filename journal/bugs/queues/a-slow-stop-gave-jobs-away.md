@@ -18,3 +18,4 @@
 
 **Other nodes' jobs.** An independent test of this fix stopped the *controller* on slow disks. The other nodes heard no controller for 4 s, hung up on workers that kept asking for metadata, and took that for the workers' leaving.
 A node that hears no controller now keeps a lost connection's locks too. The cost is that a worker which really crashes then has its jobs wait out their locks. Test: `LocksAtPlannedStepsTest.nodeThatHearsNoController…`.
+The first form also kept the locks of a reply that was never sent. Those don't run out, so seed 910043 left eight jobs in flight for good. They are released now.

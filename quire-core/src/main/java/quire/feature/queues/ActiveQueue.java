@@ -97,6 +97,8 @@ final class ActiveQueue {
         // A node that stops, or hears no controller, hangs up on workers that are still at their jobs.
         if (worker.isClosing || (!led.node.isStopping && led.node.context.hearsController())) {
             deliveries.releaseAllOf(worker, worker.isClosing, led.nowMillis());
+        } else {
+            deliveries.releaseAllButJobsOf(worker, led.nowMillis());
         }
         stir();
     }

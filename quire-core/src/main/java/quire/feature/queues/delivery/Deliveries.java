@@ -378,6 +378,12 @@ public final class Deliveries {
         parked.takeLapsedOf(worker, hasClosed, settings).forEach(range -> makeReady(range, nowMillis));
     }
 
+    /** For a worker that is gone, but may still be at its jobs. Their locks run out by themselves, which those that were never sent don't. */
+    public void releaseAllButJobsOf(Object worker, long nowMillis) {
+        locked.removeUnsentOf(worker).forEach(this::undo);
+        parked.takeLapsedOf(worker, false, settings).forEach(range -> makeReady(range, nowMillis));
+    }
+
     /** This leader has no say any more, so what is locked and not yet sent must never be. */
     public void revokeUnsent() {
         locked.runs().forEach(run -> run.value().lease().revoke());

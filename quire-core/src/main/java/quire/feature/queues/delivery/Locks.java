@@ -102,6 +102,15 @@ final class Locks {
         return locked.removeIf(lock -> lock.lease().isHeldBy(worker));
     }
 
+    /** They can't be sent afterwards. */
+    List<OffsetMap.Run<Lock>> removeUnsentOf(Object worker) {
+        locked.runs().stream()
+                .map(run -> run.value().lease())
+                .filter(lease -> lease.isHeldBy(worker))
+                .forEach(Lease::revoke);
+        return locked.removeIf(lock -> lock.lease().isHeldBy(worker) && !lock.lease().wasSent());
+    }
+
     List<OffsetMap.Run<Lock>> removeExpired(long nowMillis) {
         List<OffsetMap.Run<Lock>> expired = locked.removeIf(lock -> lock.expiryMillis(nowMillis) <= nowMillis);
         expiryMillis = locked.runs().stream()
