@@ -14,6 +14,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 - [admin-requests-and-default-quotas](decisions/admin-requests-and-default-quotas.md): what each of Kafka's remaining admin requests can truthfully say, and how far the default quotas could rise
 - [boringssl](decisions/boringssl.md): a faster TLS library, which made logins cheaper and messages hardly at all
+- [calls-that-take-effect-once](decisions/calls-that-take-effect-once.md): numbered sends, receives that can be withdrawn under any leader, and room booked on links
 - [embedding-the-group-coordinator](decisions/embedding-the-group-coordinator.md): where Kafka's library assumes Kafka's broker
 - [fetch-sessions-per-connection](decisions/fetch-sessions-per-connection.md): long polls on 150,000 mostly idle partitions
 - [forgotten-producers-are-archived](decisions/forgotten-producers-are-archived.md): a retry was still stored twice if its producer's messages were deleted, or too many to search
@@ -24,6 +25,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [group-time](decisions/group-time.md): groups run on their journal's time, and offsets keep their topic's id in every version
 - [hours-of-bills-go-to-a-topic](decisions/hours-of-bills-go-to-a-topic.md): A year of hourly bills fits no heap, so closed hours are archived in an ordinary topic. Stored bytes count where they lie
 - [kafkajs-and-lost-nodes](decisions/kafkajs-and-lost-nodes.md): why settings alone don't get kafkajs past a frozen node
+- [kafkajs-is-shown-aliases](decisions/kafkajs-is-shown-aliases.md): how a retry is kept from leaving out a partition, with no guess about the connection
 - [listing-groups](decisions/listing-groups.md): why a listing missed groups during handovers, why the cure made it wait out every restart, and why nodes now look twice
 - [producers-that-start-anywhere](decisions/producers-that-start-anywhere.md): when a producer needn't start at sequence 0
 - [queues](decisions/queues.md): Share groups keep their state beside the messages; how locks, limits, delays and late orders work, and the first timings
@@ -41,6 +43,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [tenants-run-their-own-access](decisions/tenants-run-their-own-access.md): Owners, restricted logins and ACLs, judged on each request by intersecting bit sets
 - [the-console-acts-as-its-user](decisions/the-console-acts-as-its-user.md): Details and changes go through the Kafka port with the user's login. Lists and lag metrics join what each node leads
 - [the-coordinator-of-transactions](decisions/the-coordinator-of-transactions.md): Requests are judged again after each conditional entry, and pending offsets are ordinary records beside Kafka's library
+- [time-for-waits](decisions/time-for-waits.md): idle time is saved by an empty entry, and delays go by the median of the nodes' clocks
 - [topic-settings-that-quire-satisfies](decisions/topic-settings-that-quire-satisfies.md): fewer replicas, Kafka's file settings, and rewriting batches without losing their retries
 - [turns-in-a-fetch](decisions/turns-in-a-fetch.md): a backlog starved beside a partition with fresh data
 - [usage-lives-in-journals](decisions/usage-lives-in-journals.md): Usage lives in the journals
@@ -54,6 +57,10 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [no-more-cluster-version-1](decisions/no-more-cluster-version-1.md): Older data opens by a full stop, and no node is registered until the version has risen
 - [several-nodes-on-a-machine](decisions/several-nodes-on-a-machine.md): what already kept a machine's nodes apart, three places that didn't, and the loss of a whole machine
 
+### Consumer groups and queues
+
+- [no-timer-saves-a-lock](decisions/no-timer-saves-a-lock.md): a stop saves locks before anything else, and a leader's consent to a change holds until its epoch ends
+
 ### Hostile tenants and strangers
 
 - [beside-a-full-quota](decisions/beside-a-full-quota.md): a light reader was charged for others' stalls; two new cases of bin/neighbours
@@ -62,6 +69,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [group-limits](decisions/group-limits.md): quotas, a budget and fair turns for groups, and holding their state once
 - [ids-that-count-no-neighbours](decisions/ids-that-count-no-neighbours.md): topic ids are random, producer ids rise with time, and made-up salts have both shapes
 - [messages-of-8-mib](decisions/messages-of-8-mib.md): reads reserve by a topic's highest limit; quiet neighbours' old reads still miss their p99
+- [one-admission](decisions/one-admission.md): the three ways in share their memory, quotas and rules for stalls, and one test drives them all
 - [screening-requests](decisions/screening-requests.md): counting a request's items, and pricing its keys, before Kafka's parser sees it
 - [shares-of-the-front-end](decisions/shares-of-the-front-end.md): one tenant's half-sent requests and unread replies stopped the others
 
@@ -120,6 +128,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Storage
 
 - [a-restore-is-an-accepted-loss](decisions/a-restore-is-an-accepted-loss.md): each journal loads its own manifest, and the audit finds the routes
+- [a-restore-proves-what-it-vouches-for](decisions/a-restore-proves-what-it-vouches-for.md): objects must cover each piece, and pieces each partition; whatever can't be shown is named
 - [aborts-without-an-annex](decisions/aborts-without-an-annex.md): a partition lists its newest and longest aborts, and scans for the rest; no annex, and no stored fence
 - [cheap-uploads](decisions/cheap-uploads.md): one checksum that a trial shows the server to check, large writes, and the SDK's signer without its client
 - [compaction](decisions/compaction.md): compaction writes a copy through the journal, and lists it as a piece with a negative number
@@ -132,9 +141,11 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [objects-in-the-bucket](decisions/objects-in-the-bucket.md): one row type for directories, block tables and the map, and checksums that cover the place
 - [objects-off-the-heap](decisions/objects-off-the-heap.md): pooled buffers from the log to the socket and back, BoringSSL and CRC32C, and passes that read ahead
 - [one-log-per-node](decisions/one-log-per-node.md): one flush for all of a node's journals
+- [one-place-for-a-cluster](decisions/one-place-for-a-cluster.md): one flag in the metadata, and a mark of each run in the bucket
 - [opening-earlier-releases-data](decisions/opening-earlier-releases-data.md): Old states and entries are converted as they are read, and one new checkpoint ends the upgrade
 - [pacing-backlog-reads](decisions/pacing-backlog-reads.md): slowing consumers' backlogs by what producers feel
 - [padded-flushes](decisions/padded-flushes.md): growing, padding or reusing files, and direct I/O
+- [periods-that-outlast-a-leader](decisions/periods-that-outlast-a-leader.md): every periodic duty, and what a change of leader or a restart does to it
 - [proving-an-upload-once](decisions/proving-an-upload-once.md): one whole read soon after the upload, a committed mark, and one small GET at the eviction
 - [reading-from-the-bucket](decisions/reading-from-the-bucket.md): reads run apart from their fetches, and caches hold decoded nodes in the heap
 - [restoring-from-backups-of-different-moments](decisions/restoring-from-backups-of-different-moments.md): backups wait for the copies that they name, each states how complete it is, and an operator takes over the old prefix
@@ -272,6 +283,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Reviews and checks
 
 - [checking-replaced-tests](experiments/checking-replaced-tests.md): which rewritten tests had become looser, what was restored, and two failures explained
+- [earlier-bugs-through-sqs](experiments/earlier-bugs-through-sqs.md): 204 fixed bugs were tried on the newer ways in, and 21 showed a fault there
 - [failures-without-a-proven-cause](experiments/failures-without-a-proven-cause.md): what can still be said of twelve old ones
 - [faults-that-were-missing](experiments/faults-that-were-missing.md): why `bin/faults` missed six bugs, and what it has gained
 - [four-admitted-faults-looked-at-again](experiments/four-admitted-faults-looked-at-again.md): uncharged reads and rewrites, reverted settings, bills during moves, and the console's redrive
@@ -289,6 +301,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [review-of-tenants-access](experiments/review-of-tenants-access.md): A review of tenants' access
 - [review-of-tests-changed-since-0.2.0](experiments/review-of-tests-changed-since-0.2.0.md): which checks became weaker, which were restored, and which only look changed
 - [review-of-tests-changed-since-0.3.0](experiments/review-of-tests-changed-since-0.3.0.md): which checks became weaker after the release, and whether the two replaced fault cases are as strict
+- [review-of-tests-changed-since-0.4.0](experiments/review-of-tests-changed-since-0.4.0.md): two checks were tightened, three planted bugs remade, and five of Quire's defects filed as its own
 - [review-of-tests-changed-since-9ae158a8](experiments/review-of-tests-changed-since-9ae158a8.md): which checks became weaker, and what 0.2.0 could misread
 - [review-of-tests-changed-with-overload-and-returns](experiments/review-of-tests-changed-with-overload-and-returns.md): 757674b8 to 814cf475, by somebody who wrote none of them: two cases of the window lost their cold start, and a recorder's limit grew more than it had to
 - [review-of-tests-changed-with-the-new-data-path](experiments/review-of-tests-changed-with-the-new-data-path.md): 95fbbe20 to c8e3a86f, by somebody who wrote none of them: two limits had been raised without a reason
@@ -300,6 +313,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [simulator-findings](experiments/simulator-findings.md): those that the simulator found
 - [stalls-with-two-replicas-or-little-cpu](experiments/stalls-with-two-replicas-or-little-cpu.md): two old reports of long stalls, made again on one machine
 - [tests-that-changed](experiments/tests-that-changed.md): which tests the fixes made looser, which had to be, and what was restored
+- [the-bugs-of-0.4.0](experiments/the-bugs-of-0.4.0.md): fixed, tried and failed, or not reached, with how many each group of independent tests found
 - [the-numbered-promises](experiments/the-numbered-promises.md): the numbered list (P1, P2, …) that the recorded checks cite
 - [the-promises-checked-again](experiments/the-promises-checked-again.md): which held after the fixes, which broke, and which nobody checked
 - [the-promises-checked-as-a-service](experiments/the-promises-checked-as-a-service.md): recorded runs under faults, each promise's verdict, and what nobody checked
@@ -321,6 +335,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-limit-lowered-during-a-count](bugs/billing/a-limit-lowered-during-a-count.md): a node kept its slice of the old limit
 - [a-lower-rate-makes-a-debt](bugs/billing/a-lower-rate-makes-a-debt.md): traffic within the old quota was paid off at the new one
 - [a-restore-erases-new-tenants-bills](bugs/billing/a-restore-erases-new-tenants-bills.md): tenants that were newer than the controllers' backup lost their bills; still open if a name changed hands
+- [a-second-former-leader-was-not-counted](bugs/billing/a-second-former-leader-was-not-counted.md): found by a seed as a cluster left version 2
 - [a-stale-node-bills-the-last-owner](bugs/billing/a-stale-node-bills-the-last-owner.md): a cut-off node added a deleted tenant's usage to its successor's bill
 - [a-straggler-erases-a-last-bill](bugs/billing/a-straggler-erases-a-last-bill.md): deleting or suspending a deleted tenant's name erased its bill
 - [bills-after-a-loss-or-during-a-restore](bugs/billing/bills-after-a-loss-or-during-a-restore.md): usage after an accepted loss vanished, and an unfinished restore gave empty bills
@@ -337,6 +352,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [racing-writers-overshoot](bugs/billing/racing-writers-overshoot.md): every node took the same room in `stored-bytes` for its own
 - [reconnecting-escapes-a-rate](bugs/billing/reconnecting-escapes-a-rate.md): the first request of a connection that isn't a tenant's never waited for a debt
 - [refused-writes-were-billed](bugs/billing/refused-writes-were-billed.md): a tenant paid for every retry while a disk was full or a journal was down
+- [the-console-showed-zeros-for-a-misspelt-name](bugs/billing/the-console-showed-zeros-for-a-misspelt-name.md): an operator's typo got an empty bill, no use and no metrics, with status 200
 - [trickles-keep-a-large-batch-out](bugs/billing/trickles-keep-a-large-batch-out.md): near a quota's limit, small writers' claims left a large batch no turn
 - [usage-across-restarts](bugs/billing/usage-across-restarts.md): usage for billing was lost at every restart
 - [usage-billed-twice-from-an-early-copy](bugs/billing/usage-billed-twice-from-an-early-copy.md): a restored disk had counts that had been moved to another share
@@ -355,6 +371,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ### Commands and deployment
 
+- [a-clients-settings-beat-the-command-line](bugs/commands/a-clients-settings-beat-the-command-line.md): a look at a topic committed for the application whose file it used
 - [a-dry-run-audited-as-done](bugs/commands/a-dry-run-audited-as-done.md): a tenant could log a change that never happened
 - [a-dry-run-over-its-quota](bugs/commands/a-dry-run-over-its-quota.md): a validate-only create said yes where the real one was refused
 - [a-flag-given-as-false](bugs/commands/a-flag-given-as-false.md): `with-topics=false` deleted a tenant's topics
@@ -381,6 +398,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [the-console-refuses-rightful-logins](bugs/commands/the-console-refuses-rightful-logins.md): one with only a SHA-512 password, and a consumer that looked at its topic's partitions
 - [the-console-says-what-is-not-so](bugs/commands/the-console-says-what-is-not-so.md): it hid most of a compacted topic, reset fewer partitions than it said, and showed wrong figures
 - [the-console-showed-wrong-figures](bugs/commands/the-console-showed-wrong-figures.md): sampled rates, hidden partitions, the lag of a group with no commit, and the last tenant's topic
+- [the-consoles-small-untruths](bugs/commands/the-consoles-small-untruths.md): a false tenant, old quotas, and a queue that wasn't listed
 - [the-door-does-not-recover](bugs/commands/the-door-does-not-recover.md): it locked an address out, never repeated a failed reload, and left an HAProxy behind
 - [the-moving-guide-left-messages-behind](bugs/commands/the-moving-guide-left-messages-behind.md): it never compared the two clusters
 - [until-end-of-a-deleted-topic](bugs/commands/until-end-of-a-deleted-topic.md): `consume --until-end` hung if the topic or the cluster went
@@ -388,43 +406,65 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ### Consumer groups and queues
 
+- [a-clean-stop-cut-sqs-requests](bugs/queues/a-clean-stop-cut-sqs-requests.md): after 300 ms, which left messages hidden that nobody had got
+- [a-command-outlived-its-lock](bugs/queues/a-command-outlived-its-lock.md): after a restart or a signal, one job ran on two workers at once
+- [a-confirmed-purge-ran-again](bugs/queues/a-confirmed-purge-ran-again.md): a try that a link had held up arrived after the SDK's retry; changes now need the leader's permit
 - [a-cut-off-coordinator-holds-transactional-offsets](bugs/groups/a-cut-off-coordinator-holds-transactional-offsets.md): it told producers to retry there, though the group had moved
+- [a-dead-letter-was-written-twice](bugs/queues/a-dead-letter-was-written-twice.md): after a lost confirmation, a move or a failover; the queue now commits its letters' number first
+- [a-debt-for-writing-stopped-sweeps](bugs/queues/a-debt-for-writing-stopped-sweeps.md): a sweep rested for its tenant's bytes-in too
 - [a-debt-held-up-acceptances](bugs/queues/a-debt-held-up-acceptances.md): a throttled fetch lay unread, with all that was in it or behind it
+- [a-delayed-job-hid-its-queues-age](bugs/queues/a-delayed-job-hid-its-queues-age.md): "Oldest" was the first unfinished message's timestamp, which lay ahead
+- [a-deleted-sqs-queue-confirmed-sends](bugs/queues/a-deleted-sqs-queue-confirmed-sends.md): a repeated DeleteQueue said that it was gone before its leader knew
 - [a-first-commit-ahead-of-a-write-is-refused](bugs/groups/a-first-commit-ahead-of-a-write-is-refused.md): a shard that loaded during a connection's silence doubted its commit
 - [a-full-queue-lowers-commits](bugs/groups/a-full-queue-lowers-commits.md): a commit that a full queue refused was repeated after later ones; still open for other retriable errors
 - [a-group-without-a-topic-showed-zero](bugs/queues/a-group-without-a-topic-showed-zero.md): after its topic was made again, a queue listed 0 waiting while six jobs waited
 - [a-java-member-repeats-an-old-commit](bugs/groups/a-java-member-repeats-an-old-commit.md): a commit at close hid an accepted loss from the next consumer
 - [a-job-cost-its-whole-batch](bugs/queues/a-job-cost-its-whole-batch.md): a worker that took one job at a time was throttled far below its quota
+- [a-kafka-records-letter-had-another-id](bugs/queues/a-kafka-records-letter-had-another-id.md): its id and time came from its place, which the letter doesn't share
 - [a-late-commit-after-a-rejoin](bugs/groups/a-late-commit-after-a-rejoin.md): and even then, if it is beyond the partition's end
 - [a-letter-kept-the-disks-full](bugs/queues/a-letter-kept-the-disks-full.md): A letter that retention waits for passes full disks and a suspension
 - [a-limit-dropped-an-unseen-job](bugs/queues/a-limit-dropped-an-unseen-job.md): Only a rejection drops a message; one that reaches its limit without a dead-letter topic is parked
 - [a-loading-shard-lowers-commits](bugs/groups/a-loading-shard-lowers-commits.md): open; librdkafka repeats a refused commit after later ones, and holding commits made it worse
+- [a-long-poll-slept-through-a-message](bugs/queues/a-long-poll-slept-through-a-message.md): its one wake was lost with a connection
+- [a-lost-lock-was-renewed](bugs/queues/a-lost-lock-was-renewed.md): an acknowledgement that had once got an error was let through for good
 - [a-move-failed-the-stuck-message-test](bugs/queues/a-move-failed-the-stuck-message-test.md): On a slow machine its writes turned the partition hot; two other leads were ruled out
 - [a-moved-queue-kept-its-room](bugs/queues/a-moved-queue-kept-its-room.md): after a few moves, a tenant's queues could be down to one message at a time
 - [a-moved-redrive-expired](bugs/queues/a-moved-redrive-expired.md): Only the redrive's own commits asked to be kept
 - [a-partial-reset-replayed-added-partitions](bugs/queues/a-partial-reset-replayed-added-partitions.md): A group enrols in a topic's first partition, with the count of partitions
 - [a-pattern-matched-with-anothers-rights](bugs/groups/a-pattern-matched-with-anothers-rights.md): whoever sent the next heartbeat matched all of the group's patterns
 - [a-refusal-in-mid-rebalance-is-ignored](bugs/groups/a-refusal-in-mid-rebalance-is-ignored.md): A cooperative member ignored a refusal in mid-rebalance, and skipped messages after an accepted loss
+- [a-refused-release-took-effect](bugs/queues/a-refused-release-took-effect.md): the repeat of a change of visibility found it done, and called the message not in flight
+- [a-refused-worker-hid-an-sqs-queue](bugs/queues/a-refused-worker-hid-an-sqs-queue.md): the group was saved before its queue's leader refused it
 - [a-reservation-outlived-its-group](bugs/queues/a-reservation-outlived-its-group.md): two races between a group's deletion and an added partition's roster
+- [a-restart-renewed-visibility-timeouts](bugs/queues/a-restart-renewed-visibility-timeouts.md): an idle journal's time went back to the receive, even after the timeout had ended
+- [a-slow-stop-gave-jobs-away](bugs/queues/a-slow-stop-gave-jobs-away.md): locks were saved at the end of a handover, which a stop didn't wait for; a later renewal wasn't saved
 - [a-stale-assignment-stops-an-upgrade](bugs/groups/a-stale-assignment-stops-an-upgrade.md): the library's assignor failed on a partition that doesn't exist
+- [a-throttled-sqs-connection-was-never-read-again](bugs/queues/a-throttled-sqs-connection-was-never-read-again.md): reading was paused while a send waited for a debt, and its refusal didn't resume it
+- [a-woken-node-sent-by-old-attributes](bugs/queues/a-woken-node-sent-by-old-attributes.md): it left out a confirmed delay, and refused a message that now fitted
 - [aborted-job-was-cleaned-away-uncounted](bugs/queues/aborted-job-was-cleaned-away-uncounted.md): They count as expired in a `read_uncommitted` queue
 - [acceptance-failed-yet-took-effect](bugs/queues/acceptance-failed-yet-took-effect.md): A repeat is confirmed, or is told that the outcome is unknown
+- [an-abandoned-purge-took-later-messages](bugs/queues/an-abandoned-purge-took-later-messages.md): SQS and the console lacked the guard against late requests
 - [an-offset-expires-under-an-open-transaction](bugs/groups/an-offset-expires-under-an-open-transaction.md): after the abort, the group had no offset
 - [an-operator-widened-a-tenants-pattern](bugs/security/an-operator-widened-a-tenants-pattern.md): members with the same pattern share one result, which could have an operator's rights
+- [an-sqs-send-was-stored-three-times](bugs/queues/an-sqs-send-was-stored-three-times.md): a move, a slow link or a failover made twins, which then jammed clients' deletions
 - [an-unfinished-sweep-gave-an-empty-answer](bugs/queues/an-unfinished-sweep-gave-an-empty-answer.md): an SQS receive missed a visible message behind many delayed ones
 - [an-unloaded-group-says-carry-on](bugs/groups/an-unloaded-group-says-carry-on.md): open; an expelled member's heartbeats succeed while its group is deferred
 - [an-upgrade-during-a-rebalance](bugs/groups/an-upgrade-during-a-rebalance.md): a `consumer` member got a fatal error while classic ones were choosing an assignor
+- [any-tenants-change-refused-all-sqs-calls](bugs/queues/any-tenants-change-refused-all-sqs-calls.md): a slow call could never succeed while tenants were being made
 - [backed-off-jobs-filled-the-heap](bugs/queues/backed-off-jobs-filled-the-heap.md): The queues' budget ignored the heap, and a range took four times its weight
+- [balancing-still-took-locks](bugs/queues/balancing-still-took-locks.md): a move of the leader's own replica counted as forced, and a consent outlived the pause in deliveries
 - [balancing-voided-locks](bugs/queues/balancing-voided-locks.md): A change for balance is declined while locks are out; locks follow a partition within its node, and hide their jobs across nodes
 - [cleaning-removes-unfinished-jobs](bugs/groups/cleaning-removes-unfinished-jobs.md): a later message with the same key replaced a job that no worker had finished
 - [compaction-took-an-added-partitions-jobs](bugs/queues/compaction-took-an-added-partitions-jobs.md): An added partition reserves a queue for each group that enrolled before it
 - [crowded-shard-never-loads](bugs/groups/crowded-shard-never-loads.md): Three tenants made a shard of groups unloadable
 - [delayed-queue-missed-a-job](bugs/queues/delayed-queue-missed-a-job.md): Only a waiting fetch let a write start a sweep
 - [delayed-queue-repeated-an-accepted-job](bugs/queues/delayed-queue-repeated-an-accepted-job.md): An empty read was taken to end at offset 0
+- [delayed-sqs-messages-counted-as-visible](bugs/queues/delayed-sqs-messages-counted-as-visible.md): a count stopped where the sweep did, and SQS's API can't say "at most"
 - [deleted-group-came-back-after-a-loss](bugs/queues/deleted-group-came-back-after-a-loss.md): Only the coordinator can tell a lost queue from a deleted one
 - [deleted-group-left-queues](bugs/queues/deleted-group-left-queues.md): A start that half failed was recorded nowhere
 - [deposed-coordinator-says-carry-on](bugs/groups/deposed-coordinator-says-carry-on.md): A deposed coordinator told its members to carry on
 - [failing-jobs-stopped-their-queue](bugs/queues/failing-jobs-stopped-their-queue.md): Messages that keep failing, or await letters, wait in compressed bundles
+- [failing-sqs-messages-stopped-their-queue](bugs/queues/failing-sqs-messages-stopped-their-queue.md): SQS's messages now take the turns that share groups have, and wait in the same bundles
 - [figures-of-idle-queues](bugs/queues/figures-of-idle-queues.md): Asking for a delayed queue's figures makes it read its new messages once; what it hasn't read is named as unexamined
 - [good-job-died-of-a-silent-last-delivery](bugs/queues/good-job-died-of-a-silent-last-delivery.md): Silence kills a message only if it was all that its worker had, from any node
 - [groups-that-never-enrolled](bugs/queues/groups-that-never-enrolled.md): Each node asks a grown topic's leaders once which groups its first partition doesn't know
@@ -438,7 +478,11 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [listing-leaves-groups-out](bugs/groups/listing-leaves-groups-out.md): A listing of groups left groups out
 - [long-lock-ended-after-ten-minutes](bugs/queues/long-lock-ended-after-ten-minutes.md): Idle connections were closed, and their locks with them
 - [lost-metadata-reverted-queue-settings](bugs/queues/lost-metadata-reverted-queue-settings.md): The safer value of each setting is kept
+- [lost-metadata-reverted-sqs-attributes](bugs/queues/lost-metadata-reverted-sqs-attributes.md): a queue lost its delay or its dead-letter queue, where a share group keeps the safer setting
+- [one-letter-lifted-the-cap-on-retention](bugs/queues/one-letter-lifted-the-cap-on-retention.md): the cap now outranks a letter that is stuck, and the largest message has room for its letter
 - [one-message-ended-every-node](bugs/queues/one-message-ended-every-node.md): Kafka's parser built 20 million headers; queues now copy records as bytes
+- [one-sqs-queue-held-up-its-tenants-others](bugs/queues/one-sqs-queue-held-up-its-tenants-others.md): receives that waited for a silent bucket filled the tenant's window
+- [one-wrong-clock-ended-delays](bugs/queues/one-wrong-clock-ended-delays.md): delays now begin and end by the clock that bills use: the median of several nodes'
 - [overlapping-deletion-lost-jobs](bugs/queues/overlapping-deletion-lost-jobs.md): Joins, resets and deletions of one group no longer overlap
 - [partition-added-after-a-reset-lost-jobs](bugs/queues/partition-added-after-a-reset-lost-jobs.md): An added partition is read from its beginning, with or without earlier workers
 - [redrive-committed-an-aborted-job](bugs/queues/redrive-committed-an-aborted-job.md): A letter now waits for its transaction, and says if that was aborted
@@ -451,6 +495,11 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [retention-took-a-message-before-its-letter](bugs/queues/retention-took-a-message-before-its-letter.md): Retention stops at a dying message, whose letter may then exceed the quota
 - [settled-members-were-hurried](bugs/groups/settled-members-were-hurried.md): a repeated subscription passed for a step of a rebalance, and a pace of 3 s crashed a client
 - [short-polls-missed-old-messages](bugs/queues/short-polls-missed-old-messages.md): the probe's answer came after the empty reply, and had lapsed by the next receive
+- [slow-sqs-clients-were-cut-off](bugs/queues/slow-sqs-clients-were-cut-off.md): a request and a reply each had 30 s, however they were getting on
+- [sqs-hid-messages-that-nobody-got](bugs/queues/sqs-hid-messages-that-nobody-got.md): replies that a full link dropped left a quarter of large messages hidden, or dead
+- [sqs-reads-were-charged-many-times](bugs/queues/sqs-reads-were-charged-many-times.md): a job cost its whole batch, and a moved queue spent its quota on reading ahead
+- [sqs-receives-failed-behind-an-aborted-transaction](bugs/queues/sqs-receives-failed-behind-an-aborted-transaction.md): a round passed over only as many aborted records as were asked for
+- [throttled-deletions-killed-finished-jobs](bugs/queues/throttled-deletions-killed-finished-jobs.md): an SQS deletion waited for the quota like a receive
 
 ### Fetches and metadata
 
@@ -478,6 +527,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [an-empty-fetch-in-a-crowd](bugs/reads/an-empty-fetch-in-a-crowd.md): a fetch with no wait didn't wait for memory either
 - [an-empty-read-after-a-copied-state](bugs/reads/an-empty-read-after-a-copied-state.md): the piece had gone without being seen as sealed
 - [an-old-count-of-partitions](bugs/reads/an-old-count-of-partitions.md): and did so with no fault, just after another node had confirmed the new one
+- [cleaning-moved-the-end-of-an-epoch](bugs/reads/cleaning-moved-the-end-of-an-epoch.md): OffsetForLeaderEpoch gave a cleaned copy's end, though later epochs' messages lay below it
 - [closes-stall-a-healthy-journal](bugs/reads/closes-stall-a-healthy-journal.md): without a quorum, librdkafka backed off from a node that kept sending it away
 - [consumers-that-stayed-behind](bugs/reads/consumers-that-stayed-behind.md): a moved partition's evicted messages came 1 MiB to a fetch; the background budget wasn't the cause
 - [consumers-without-sessions-took-all-cores](bugs/reads/consumers-without-sessions-took-all-cores.md): each repeated its whole list every 50 ms; they now take turns
@@ -501,10 +551,12 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ### Producers
 
+- [a-busy-node-hid-overlapping-writes](bugs/producers/a-busy-node-hid-overlapping-writes.md): a planned move reordered Java without idempotence under load
 - [a-closing-connection-kept-its-leftovers](bugs/producers/a-closing-connection-kept-its-leftovers.md): if its client had already left, its unread requests were never freed
 - [a-debt-hid-a-hang-up](bugs/producers/a-debt-hid-a-hang-up.md): writes were stored from connections that their clients had closed, and a stop left others unread
 - [a-debt-outlasts-a-short-timeout](bugs/producers/a-debt-outlasts-a-short-timeout.md): requests lay unread until the client gave them up, and were reordered, repeated or lost
 - [a-duplicate-that-outwaited-a-restart](bugs/producers/a-duplicate-that-outwaited-a-restart.md): a refused process took the id of a node that was slow to restart
+- [a-full-disk-reverses-javas-retries](bugs/producers/a-full-disk-reverses-javas-retries.md): without idempotence, and with no change of leader; one fix was tried, and wasn't enough
 - [a-hand-back-outruns-refusals](bugs/producers/a-hand-back-outruns-refusals.md): the new leader now asks the old one whether it has answered librdkafka
 - [a-late-end-tears-the-next-transaction](bugs/producers/a-late-end-tears-the-next-transaction.md): its connection's age gives it away, and some late writes too
 - [a-live-producer-forgotten](bugs/producers/a-live-producer-forgotten.md): churn, neighbours or a move turned a retry into a duplicate
@@ -519,6 +571,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-retry-across-a-restore](bugs/producers/a-retry-across-a-restore.md): backups have producers' rows, and a retry whose row is missing is refused
 - [a-search-outlived-its-replica](bugs/producers/a-search-outlived-its-replica.md): a deposed leader read the markers from a cleaned copy, and showed an aborted message
 - [a-split-holds-transactions-open](bugs/producers/a-split-holds-transactions-open.md): leaders called each other only directly
+- [a-stand-in-listed-transactions-twice](bugs/producers/a-stand-in-listed-transactions-twice.md): behind the door, `listTransactions` gave 18 rows for 12 ids
 - [a-stored-batch-refused-for-good](bugs/producers/a-stored-batch-refused-for-good.md): a retry whose original was deleted or far back
 - [a-taken-back-sequence-waits-for-its-batch](bugs/producers/a-taken-back-sequence-waits-for-its-batch.md): Other messages wait two seconds for the batch whose sequence they took, and restamped retries carry a digest
 - [a-very-late-retry](bugs/producers/a-very-late-retry.md): a retry after a day, or after 15 minutes on a busy partition, was stored twice
@@ -550,6 +603,8 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [sarama-never-recovered](bugs/producers/sarama-never-recovered.md): retriable refusals of its stale sequences fed themselves
 - [sarama-was-taken-for-kafkajs](bugs/producers/sarama-was-taken-for-kafkajs.md): its rebatched retries were stored again
 - [slow-producers-cut-off](bugs/producers/slow-producers-cut-off.md): Producers on a slow link were cut off
+- [the-aliases-came-and-went](bugs/producers/the-aliases-came-and-went.md): a guess that a client couldn't reach its aliases lost messages with no fault; it was deleted
+- [the-renaming-undid-itself](bugs/producers/the-renaming-undid-itself.md): default kafkajs lost messages at one kill; it is now shown aliases
 
 ### Recovery from a loss
 
@@ -571,6 +626,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-preview-without-the-holes](bugs/recovery/a-preview-without-the-holes.md): lost metadata was accepted with nothing shown at stake, and a moved partition lost its start
 - [a-recall-long-after-a-loss](bugs/recovery/a-recall-long-after-a-loss.md): that rule recalled members of moved partitions for ever; now a commit says which losses it came after
 - [a-reopened-transaction-takes-the-next-ones-batches](bugs/recovery/a-reopened-transaction-takes-the-next-ones-batches.md): with only a commit marker lost, an aborted message was delivered as committed
+- [a-second-preview-named-the-first-jump](bugs/recovery/a-second-preview-named-the-first-jump.md): the survey dropped each piece's gaps
 - [a-void-transaction-stays-open](bugs/recovery/a-void-transaction-stays-open.md): it could never commit, yet held consumers up until its timeout
 - [accept-loss-succeeded-while-they-waited](bugs/recovery/accept-loss-succeeded-while-they-waited.md): `controller accept-loss` exited 0 though the controllers didn't go on; still open if the node stops meanwhile
 - [an-idle-group-across-an-old-loss](bugs/recovery/an-idle-group-across-an-old-loss.md): its stored commit has an epoch after all, so the coordinator asks where that ended
@@ -579,9 +635,13 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [damage-near-an-abort-took-the-piece](bugs/recovery/damage-near-an-abort-took-the-piece.md): aborts get their markers back, and groups' shards get placeholders too
 - [decommission-and-set-aside-messages](bugs/recovery/decommission-and-set-aside-messages.md): "holds nothing now" was said of the node with the only copy
 - [departed-producers-writes-dropped](bugs/recovery/departed-producers-writes-dropped.md): A departed producer's writes were thrown away
+- [emptied-seeds-founded-a-second-cluster](bugs/recovery/emptied-seeds-founded-a-second-cluster.md): nodes now go on calling those that keep them out
+- [evicted-messages-were-not-set-aside](bugs/recovery/evicted-messages-were-not-set-aside.md): previews now name what stays in the bucket, and `journal given-up` reads it from there
 - [forgotten-topics-are-noticed](bugs/recovery/forgotten-topics-are-noticed.md): A node that holds a forgotten topic always says so
 - [intact-messages-before-a-hole](bugs/recovery/intact-messages-before-a-hole.md): an accepted loss sets aside what it can no longer serve
 - [lost-metadata-empties-a-table](bugs/recovery/lost-metadata-empties-a-table.md): a cleaning had taken all its keys into a journal that the controllers forgot
+- [lost-metadata-forgot-a-fragile-writer](bugs/recovery/lost-metadata-forgot-a-fragile-writer.md): the rescued mark was dropped unless the topic's settings had changed too
+- [lost-metadata-let-the-cap-empty-a-table](bugs/recovery/lost-metadata-let-the-cap-empty-a-table.md): `delete` and `compact` were merged into the empty policy, to which the cap applies
 - [no-loss-to-accept](bugs/recovery/no-loss-to-accept.md): `controller accept-loss` denied a loss that `status` had just named
 - [read-errors-during-an-accepted-loss](bugs/recovery/read-errors-during-an-accepted-loss.md): what is set aside waits for errors to pass
 - [replicas-that-parted](bugs/recovery/replicas-that-parted.md): Replicas that have parted ways are always noticed
@@ -592,6 +652,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [the-seek-after-a-loss](bugs/recovery/the-seek-after-a-loss.md): the runbook's advice moved a lagging group forward
 - [the-seek-took-a-commits-epoch](bugs/recovery/the-seek-took-a-commits-epoch.md): `--back-only` rewrote commits that it didn't move, which hid the loss
 - [two-bad-disks](bugs/recovery/two-bad-disks.md): making loss loud, scrubbing the controller, and a hole in the only copy
+- [what-a-preview-cannot-see](bugs/recovery/what-a-preview-cannot-see.md): two gaps that earlier fixes had left are closed, and the previews name the doubts that remain
 - [what-an-old-catalog-undid](bugs/recovery/what-an-old-catalog-undid.md): accepting lost metadata erased whole topics, shortened retention and revived passwords
 - [what-lost-tombstones-bring-back](bugs/recovery/what-lost-tombstones-bring-back.md): loading drops only what the intact records show to have ended
 
@@ -618,6 +679,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-silent-follower-hides-pieces](bugs/replication/a-silent-follower-hides-pieces.md): a listing of pieces was empty, and the fault test missed the moves that it aimed at
 - [a-slow-disk-kept-a-hot-journal](bugs/replication/a-slow-disk-kept-a-hot-journal.md): it now gives the journal up after 20 s
 - [a-slow-disk-stalls-a-moved-partition](bugs/replication/a-slow-disk-stalls-a-moved-partition.md): A partition that had just moved took no writes beside a slow disk
+- [a-stalled-connection-was-never-replaced](bugs/replication/a-stalled-connection-was-never-replaced.md): the kernel saw nothing wrong, so only the peer's process can vouch for a connection
 - [a-state-too-large-to-send](bugs/replication/a-state-too-large-to-send.md): a journal remembers no more producers than one message can carry
 - [a-straggler-hides-among-starved-nodes](bugs/replication/a-straggler-hides-among-starved-nodes.md): a node that ran a third of the time was relieved after 80 s, and never demoted
 - [a-straggler-is-not-relieved](bugs/replication/a-straggler-is-not-relieved.md): one seed of the fault test fails
@@ -649,9 +711,13 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Security and isolation
 
 - [a-crowd-displaced-unanswered-hellos](bugs/security/a-crowd-displaced-unanswered-hellos.md): hellos now wait in borrowed places, and the latest new address goes first
+- [a-crowds-questions-starved-metadata](bugs/security/a-crowds-questions-starved-metadata.md): every open-ended request was too large for what a tenant is sure of
+- [a-deleted-topic-hid-its-journal-from-a-revocation](bugs/security/a-deleted-topic-hid-its-journal-from-a-revocation.md): the catalog no longer showed the tenant where it was still served
 - [a-granted-right-is-refused](bugs/security/a-granted-right-is-refused.md): a node that hadn't heard of a new ACL gave an error that clients take as final
 - [a-hang-up-read-byte-by-byte](bugs/security/a-hang-up-read-byte-by-byte.md): clients that left with writes unread held an event loop for 14 s
+- [a-key-id-locked-its-tenant-out](bugs/security/a-key-id-locked-its-tenant-out.md): a connection became the tenant's before any signature was checked
 - [a-large-first-request-was-cut-off](bugs/security/a-large-first-request-was-cut-off.md): over TLS, it spent a stranger's bytes before anybody had looked at its head
+- [a-line-break-in-a-password](bugs/security/a-line-break-in-a-password.md): with a list of the places where users' text enters another language
 - [a-new-login-met-a-hang-up](bugs/security/a-new-login-met-a-hang-up.md): a node catches up before a SCRAM challenge, and judges a PLAIN password again
 - [a-request-waited-for-its-own-debt](bugs/security/a-request-waited-for-its-own-debt.md): a creation of 100,000 topics got no answer in 10 s
 - [a-revocation-outlasts-lost-metadata](bugs/security/a-revocation-outlasts-lost-metadata.md): a revoked password came back after lost metadata if no node told of it just then
@@ -665,6 +731,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-salt-shows-that-a-login-exists](bugs/security/a-salt-shows-that-a-login-exists.md): open: SCRAM gives a stranger the salt and iterations that a tenant's client chose
 - [a-stream-takes-every-allowance](bugs/security/a-stream-takes-every-allowance.md): a tenant's larger batch waited for as long as its stream ran
 - [a-tab-acts-as-the-next-tenant](bugs/security/a-tab-acts-as-the-next-tenant.md): after a log-out, another tab kept its screen and took up the next session
+- [a-woken-node-served-an-ended-session](bugs/security/a-woken-node-served-an-ended-session.md): the console and SQS judged by the metadata from before a pause
 - [an-assignment-parsed-on-the-loop](bugs/security/an-assignment-parsed-on-the-loop.md): a SyncGroup of 16 KB held an event loop for 2.5 s
 - [an-expired-node-kept-getting-clients](bugs/security/an-expired-node-kept-getting-clients.md): It led nothing, but Metadata and the door still offered it, and Java takes the handshake for fatal
 - [denials-and-audit-lines-that-say-nothing](bugs/security/denials-and-audit-lines-that-say-nothing.md): a star in a denial, a topic deleted by id, and refusals that left no line
@@ -672,21 +739,29 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [guessing-topics-through-an-upgrade](bugs/security/guessing-topics-through-an-upgrade.md): a tenant could learn which of another's topics exist
 - [honest-names-that-crowd](bugs/security/honest-names-that-crowd.md): a Metadata request for a tenant's own numbered topics was refused
 - [keys-without-an-order](bugs/security/keys-without-an-order.md): requests whose keys hashed alike held a thread for seconds
+- [large-sqs-sends-got-in-one-after-another](bugs/security/large-sqs-sends-got-in-one-after-another.md): a send stopped being an overdraft, so the next one got in too
 - [links-outlived-their-authority](bugs/security/links-outlived-their-authority.md): a node with a stolen key stayed in the cluster after a change of authority
+- [long-polls-kept-their-parameters](bugs/security/long-polls-kept-their-parameters.md): an SQS request gave its memory back while it kept what it was sent
 - [look-ups-with-public-certificates](bugs/security/look-ups-with-public-certificates.md): the console trusted only its own node's
 - [many-surveys-at-once](bugs/security/many-surveys-at-once.md): nodes that were busy answering about health were taken for dead
 - [members-bytes-that-stop-short](bugs/security/members-bytes-that-stop-short.md): one JoinGroup or SyncGroup froze all of a node's groups
 - [names-that-held-the-coordinator](bugs/security/names-that-held-the-coordinator.md): Names that held the coordinator
 - [one-id-under-many-names](bugs/security/one-id-under-many-names.md): a tenant pinned cores, even after it had been deleted
 - [producer-ids-chosen-to-collide](bugs/security/producer-ids-chosen-to-collide.md): a tenant could slow its neighbours' writes
+- [recompressed-batches-were-not-charged](bugs/producers/recompressed-batches-were-not-charged.md): a write was charged as sent, and kept as stored
 - [refusing-without-parsing](bugs/security/refusing-without-parsing.md): a request for an API that isn't served held an event loop for 41 s
 - [running-out-of-descriptors](bugs/security/running-out-of-descriptors.md): enough clients ended every node
+- [sqs-senders-exceeded-bytes-in](bugs/billing/sqs-senders-exceeded-bytes-in.md): a large send waited for the debt at its head, and paid once it was parsed
+- [the-audit-log-missed-sqs-and-settings](bugs/security/the-audit-log-missed-sqs-and-settings.md): a stolen key left no trace, and a change of retention looked like any other
 - [two-revocations-at-once](bugs/security/two-revocations-at-once.md): both succeeded, and one login stayed
+- [unread-metrics-took-the-buffers](bugs/security/unread-metrics-took-the-buffers.md): HTTP answers had no limit, and were in nobody's share
+- [unread-sqs-replies-stopped-other-tenants](bugs/security/unread-sqs-replies-stopped-other-tenants.md): a reply was built whatever its tenant held
 - [workers-kept-the-port-from-accepting](bugs/security/workers-kept-the-port-from-accepting.md): on a larger machine, a crowd of hellos made every login wait over a second
 
 ### Storage
 
 - [a-backup-came-before-the-mark](bugs/bucket/a-backup-came-before-the-mark.md): a finalised cluster's catalog is saved only once the bucket lists its mark
+- [a-bad-read-hid-a-sound-object-from-a-new-map](bugs/bucket/a-bad-read-hid-a-sound-object-from-a-new-map.md): the map took a rejected upload unread, since its replacement's directory had come back garbled
 - [a-bad-sector-at-start](bugs/storage/a-bad-sector-at-start.md): one unreadable sector kept a node from ever starting
 - [a-busy-table-stops-its-journals-backups](bugs/bucket/a-busy-table-stops-its-journals-backups.md): a late partition now stays as the previous backup has it
 - [a-cap-on-retention-deletes-last-values](bugs/storage/a-cap-on-retention-deletes-last-values.md): the full-disk runbook's cap emptied Kafka Connect's tables
@@ -701,12 +776,16 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-laggard-reported-a-loss](bugs/bucket/a-laggard-reported-a-loss.md): it had evicted ahead of its own map, and took that for a hole
 - [a-large-batch-ends-recovery](bugs/storage/a-large-batch-ends-recovery.md): the log's scanner took a sound batch for damage, at a restart, in the scrub and in a rebuild of the index
 - [a-large-catalog-cannot-be-restored](bugs/bucket/a-large-catalog-cannot-be-restored.md): the restore's commands were four times the size that a node sends
+- [a-late-backup-passed-for-healthy](bugs/bucket/a-late-backup-passed-for-healthy.md): the age is now that of the oldest message that the latest manifest lacks, and outlasts a change of leader
 - [a-late-piece-was-listed-twice](bugs/bucket/a-late-piece-was-listed-twice.md): a late table stayed as it was, though an upload had since tiered what its copy held
 - [a-late-table-shrank-with-a-rebuilt-map](bugs/bucket/a-late-table-shrank-with-a-rebuilt-map.md): a late table was cut where a rebuilt map ended
 - [a-late-trim-spared-the-next-copy](bugs/storage/a-late-trim-spared-the-next-copy.md): a trim of a replaced copy counted as the new copy's
 - [a-leap-of-the-monotonic-clock](bugs/storage/a-leap-of-the-monotonic-clock.md): it expired young messages, and so did a clock that ran fast
 - [a-lost-copy-goes-unnoticed](bugs/bucket/a-lost-copy-goes-unnoticed.md): copies were used again unchecked
+- [a-new-map-took-an-abandoned-historys-messages](bugs/bucket/a-new-map-took-an-abandoned-historys-messages.md): after going back to copied folders, a merged object stood in for offsets that were written again
+- [a-node-exits-when-it-cannot-open-a-file](bugs/storage/a-node-exits-when-it-cannot-open-a-file.md): open: a shortage of the machine's file handles stops the store
 - [a-node-exits-when-its-read-error-passes](bugs/storage/a-node-exits-when-its-read-error-passes.md): it stayed down unless something started it again; it now restarts in its own process
+- [a-node-without-a-bucket-passed-for-healthy](bugs/bucket/a-node-without-a-bucket-passed-for-healthy.md): it warns, is demoted, fails its reads, and nothing is evicted or freed on its account
 - [a-pass-ends-within-an-indivisible-batch](bugs/storage/a-pass-ends-within-an-indivisible-batch.md): The pass takes that batch whole, and leaves its remaining keys to the next
 - [a-rebuild-gave-up-on-an-eviction-that-was-nearly-done](bugs/bucket/a-rebuild-gave-up-on-an-eviction-that-was-nearly-done.md): an empty replica waits on while its leader halves what is left
 - [a-rebuilt-map-took-a-rejected-rewrite](bugs/bucket/a-rebuilt-map-took-a-rejected-rewrite.md): an extent must now be read whole before it displaces another copy
@@ -714,29 +793,39 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-replaced-copy-passed-for-saved](bugs/bucket/a-replaced-copy-passed-for-saved.md): a moved piece entered a backup while the cleaned copy that it lists was in none
 - [a-restore-leaves-journals-empty](bugs/bucket/a-restore-leaves-journals-empty.md): no manifest was taken for an empty journal
 - [a-restore-loaded-forgotten-journals](bugs/bucket/a-restore-loaded-forgotten-journals.md): after lost metadata, stale folders passed for young journals
+- [a-restore-lost-a-moved-table-to-one-damaged-backup](bugs/bucket/a-restore-lost-a-moved-table-to-one-damaged-backup.md): it fell back on an earlier manifest, which lacked the cleaned copy that another journal's counted on
 - [a-restore-skips-backups-from-the-future](bugs/bucket/a-restore-skips-backups-from-the-future.md): the latest rests on no clock, and times are checked against the bucket's
 - [a-restore-took-doubt-for-expiry](bugs/bucket/a-restore-took-doubt-for-expiry.md): a restore names a topic unless its backups prove that it was at its size limit, and checks names against the times at which the bucket stored them
 - [a-restore-vouched-for-damaged-tables](bugs/bucket/a-restore-vouched-for-damaged-tables.md): a restore and a take-over read tables and shards back, and `--accept-missing` keeps each piece's longest intact stretch
+- [a-restore-vouched-for-what-a-lost-run-lists](bugs/bucket/a-restore-vouched-for-what-a-lost-run-lists.md): a run of the map that was lost was passed over, and so were all the objects that it listed
 - [a-restore-vouches-for-deleted-messages](bugs/bucket/a-restore-vouches-for-deleted-messages.md): backups are later than the time that they vouch for, so a restore now looks for deletions in between
 - [a-restore-vouches-for-what-another-cluster-erases](bugs/bucket/a-restore-vouches-for-what-another-cluster-erases.md): the plan looks for heirs under every prefix that it needs
 - [a-restored-piece-served-beyond-its-end](bugs/bucket/a-restored-piece-served-beyond-its-end.md): a rewrite joined its last extent with those that the backup's map listed after it
 - [a-second-flush-proves-nothing](bugs/storage/a-second-flush-proves-nothing.md): The controller's log believed a second flush after a failed one
+- [a-second-key-on-half-the-nodes](bugs/bucket/a-second-key-on-half-the-nodes.md): a tie warns on both sides
 - [a-segment-rewritten-during-a-checkpoint](bugs/storage/a-segment-rewritten-during-a-checkpoint.md): the checkpoint named neither the segment nor its copy
 - [a-short-tail-waited-for-a-reserve-piece](bugs/storage/a-short-tail-waited-for-a-reserve-piece.md): 75 bytes kept a node with a full disk out, beside a piece that was kept for checkpoints
 - [a-spared-value-and-its-tombstone-go-together](bugs/storage/a-spared-value-and-its-tombstone-go-together.md): a consumer that had read the value never saw its deletion
 - [a-table-is-cleaned-a-stretch-at-a-time](bugs/storage/a-table-is-cleaned-a-stretch-at-a-time.md): a pass needed room for all that was left of the last copy; now a swap can keep copies
 - [a-table-on-scarce-disks-was-never-cleaned](bugs/storage/a-table-on-scarce-disks-was-never-cleaned.md): A pass that has no room for its whole copy ends early, and still uses the later keys
+- [a-take-over-waited-by-its-own-period](bugs/bucket/a-take-over-waited-by-its-own-period.md): nodes now mark their period under each prefix that they use
+- [a-topic-without-a-policy-was-never-saved](bugs/bucket/a-topic-without-a-policy-was-never-saved.md): three places worked out how long a topic is kept, each in its own way
 - [a-trim-by-the-old-retention](bugs/storage/a-trim-by-the-old-retention.md): nothing expires until a controller has confirmed the limits
 - [a-trim-during-a-mend-stopped-backups](bugs/bucket/a-trim-during-a-mend-stopped-backups.md): trimmed batches passed for lost ones, so an upload stayed unproven for hours
 - [a-whole-checkpoint-on-a-full-disk](bugs/storage/a-whole-checkpoint-on-a-full-disk.md): a full disk never got its space back once a whole checkpoint did not fit
 - [a-write-was-refused-before-its-partition-moved](bugs/storage/a-write-was-refused-before-its-partition-moved.md): the write now waits while its partition moves
 - [accepted-damage-takes-tiered-messages](bugs/bucket/accepted-damage-takes-tiered-messages.md): placeholders take the damaged batches' place
+- [an-abandoned-historys-backups-stayed-the-newest](bugs/bucket/an-abandoned-historys-backups-stayed-the-newest.md): after going back to copied folders, new backups sorted below the old ones, or used their copies
 - [an-earlier-restore-misses-a-moved-copy](bugs/bucket/an-earlier-restore-misses-a-moved-copy.md): wrong clocks chose a backup with the partition's new piece, and one from before the copy that it lists
 - [an-early-pass-relied-on-another-journal](bugs/storage/an-early-pass-relied-on-another-journal.md): an accepted loss could leave keys with no value; and a first cleaning was given up again and again
+- [an-expiry-was-blamed-on-an-unwritten-partition](bugs/bucket/an-expiry-was-blamed-on-an-unwritten-partition.md): a dropped piece that the backups show no longer counts against unwritten partitions
 - [an-outage-filled-the-window-for-pieces](bugs/bucket/an-outage-filled-the-window-for-pieces.md): reads that waited for the bucket kept every place in their tenant's window
+- [an-overdue-pass-waited-for-the-next-period](bugs/bucket/an-overdue-pass-waited-for-the-next-period.md): a new leader begins it at once
+- [changes-of-leader-put-off-erasing](bugs/bucket/changes-of-leader-put-off-erasing.md): each new leader began every period afresh
 - [cleaned-batches-ignore-their-limits](bugs/storage/cleaned-batches-ignore-their-limits.md): survivors were packed to 256 KiB and compressed at the default level, whatever they came from
 - [cleaning-rests-on-a-backlog](bugs/storage/cleaning-rests-on-a-backlog.md): a pass that ran out of room for keys waited a second before the next
 - [cleaning-went-round-behind-an-abort](bugs/storage/cleaning-went-round-behind-an-abort.md): a pass that could get no further than the last one still made a whole copy
+- [consumers-waited-at-what-the-lost-entries-had-deleted](bugs/bucket/consumers-waited-at-what-the-lost-entries-had-deleted.md): open: its fix gave up sound messages, and was undone
 - [damage-under-uncommitted-entries](bugs/storage/damage-under-uncommitted-entries.md): a damaged segment was never mended
 - [deleted-messages-stay-in-the-bucket](bugs/bucket/deleted-messages-stay-in-the-bucket.md): the objects of a lost epoch were never swept
 - [descriptors-of-tables](bugs/storage/descriptors-of-tables.md): a descriptor leaked for each data file
@@ -749,6 +838,8 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [kafkajs-backs-off-from-a-node](bugs/bucket/kafkajs-backs-off-from-a-node.md): it now gets no records and no error; the other answers are worse
 - [large-messages-stop-a-cleaning](bugs/storage/large-messages-stop-a-cleaning.md): their batches are now kept as they are
 - [messages-are-evicted-unchecked](bugs/bucket/messages-are-evicted-unchecked.md): every byte is read back after the upload and before the eviction
+- [moving-the-bucket-lost-messages](bugs/bucket/moving-the-bucket-lost-messages.md): restored prefixes are listed and copied, and a node that is left behind stops
+- [new-controllers-claim-a-second-prefix](bugs/bucket/new-controllers-claim-a-second-prefix.md): the metadata records the claim, and without that record every node must agree
 - [no-time-for-the-first-versions-backups](bugs/bucket/no-time-for-the-first-versions-backups.md): a restore of cluster version 1's backups states no time, and needs --accept-missing
 - [nodes-disagree-on-the-prefix-or-key](bugs/bucket/nodes-disagree-on-the-prefix-or-key.md): nodes mark the place that they use, and most of them decide
 - [one-gone-object-blocks-a-journals-map](bugs/bucket/one-gone-object-blocks-a-journals-map.md): a new map has whatever can be found
@@ -763,16 +854,18 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [segments-were-closed-early](bugs/storage/segments-were-closed-early.md): dead bytes in resting files were taken to be in the open segment, which cost a seventh more writing
 - [short-retention-is-not-backed-up](bugs/bucket/short-retention-is-not-backed-up.md): they are now uploaded, unless they keep less than a restore may lose
 - [skipped-surveys-free-nothing](bugs/storage/skipped-surveys-free-nothing.md): only the head of the surveys' queue was looked at
+- [sound-copies-were-evicted-for-a-damaged-object](bugs/bucket/sound-copies-were-evicted-for-a-damaged-object.md): an ordinary eviction reads the whole object back again; only a rebuild trusts the first proof
 - [state-outgrew-a-followers-heap](bugs/storage/state-outgrew-a-followers-heap.md): followers report what they hold, and transactions' limits follow the heap
 - [stepping-over-damage](bugs/storage/stepping-over-damage.md): stepping over one damaged message could take hours
 - [stores-that-differ-from-the-usual](bugs/bucket/stores-that-differ-from-the-usual.md): deadlines follow sizes, and a refused key holds up no other
 - [take-over-marks-the-wrong-prefix](bugs/bucket/take-over-marks-the-wrong-prefix.md): it checks the owner, and asks whether any node still runs
 - [take-over-trusts-marks-from-before-a-rollback](bugs/bucket/take-over-trusts-marks-from-before-a-rollback.md): only a finalised cluster's silence shows that it has stopped
 - [tenants-are-not-saved-before-the-first-topic](bugs/bucket/tenants-are-not-saved-before-the-first-topic.md): only journal 0's leader saved the catalog
+- [the-catalog-was-not-saved-without-journal-0](bugs/bucket/the-catalog-was-not-saved-without-journal-0.md): one node now stands in, with a clock that goes on from the latest backup's
 - [the-pool-took-the-replies-memory](bugs/bucket/the-pool-took-the-replies-memory.md): with a heap of 256 MiB, large messages and a slow bucket, nodes ran out of direct memory
 - [two-full-replicas](bugs/storage/two-full-replicas.md): two full disks stopped a partition for a minute while others had room
 - [two-savers-of-the-catalog-share-a-name](bugs/bucket/two-savers-of-the-catalog-share-a-name.md): two nodes saved it in the same millisecond
-- [two-tables-took-turns-at-being-late](bugs/bucket/two-tables-took-turns-at-being-late.md): a journal's backups failed for as long as both were written and cleaned; not fixed
+- [two-tables-took-turns-at-being-late](bugs/bucket/two-tables-took-turns-at-being-late.md): a journal's backups failed for as long as both were written and cleaned; both now wait for a whole backup
 - [unscrubbed-checkpoints](bugs/storage/unscrubbed-checkpoints.md): silent damage cost a node its whole store at the next restart
 - [versions-stay-behind-delete-markers](bugs/bucket/versions-stay-behind-delete-markers.md): erasure asks the bucket about versions, and sweeps hidden keys
 - [written-partitions-exhaust-the-heap](bugs/storage/written-partitions-exhaust-the-heap.md): nothing was refused for the nodes' memory
@@ -784,6 +877,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-connection-between-two-loops](bugs/tests/a-connection-between-two-loops.md): a fixture stopped its loops, and missed the connection that neither held
 - [a-full-run-on-shared-cores](bugs/tests/a-full-run-on-shared-cores.md): only WRITES_RESUME broke, and three of them matched 0.3.0 on cores of their own
 - [looks-in-step-with-a-timer](bugs/tests/looks-in-step-with-a-timer.md): a healed node never seemed idle, since every look fell on a workload's timer
+- [the-generators-groups-were-not-the-services](bugs/tests/the-generators-groups-were-not-the-services.md): shards shared their groups, and look-ups queued for new logins
 - [the-idle-check-looked-late](bugs/tests/the-idle-check-looked-late.md): the simulator took traffic just before its deadline for late
 
 ### The controller
@@ -819,9 +913,14 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [empty-seeds-take-over-a-live-cluster](bugs/controller/empty-seeds-take-over-a-live-cluster.md): a zone returned empty, and the command that status offered emptied the other two
 - [power-cuts-under-the-controllers](bugs/controller/power-cuts-under-the-controllers.md): the names of the voters' files were never flushed
 - [ratis-closes-under-its-own-threads](bugs/controller/ratis-closes-under-its-own-threads.md): a commit or a step-down could go on after the voter had closed
+- [settings-filled-every-heap](bugs/controller/settings-filled-every-heap.md): the limit counted topics, and a catalog that was too full couldn't start
 - [slow-controller-disk](bugs/controller/slow-controller-disk.md): one slow disk slowed every failover
 - [slow-disks-prevent-failover](bugs/controller/slow-disks-prevent-failover.md): each election was given up before its votes were flushed
 - [slow-flushes-passed-for-broken-links](bugs/controller/slow-flushes-passed-for-broken-links.md): a leader was demoted for its links when every disk was slow; the test had passed by its seed
 - [stale-metadata-behind-a-one-way-cut](bugs/controller/stale-metadata-behind-a-one-way-cut.md): a node heard the controller but couldn't reach it
 - [stragglers-after-a-stall-are-fenced](bugs/controller/stragglers-after-a-stall-are-fenced.md): the patience for a stall of most nodes ended the moment that half had answered
 - [the-next-controller-fences-for-every-journal](bugs/controller/the-next-controller-fences-for-every-journal.md): `safe-to-stop` checked the leading controller's heirs only against its own journals
+
+### Threads and CPU
+
+- [the-links-ran-outside-the-guard](bugs/replication/the-links-ran-outside-the-guard.md): a task that threw could stop all hot traffic silently

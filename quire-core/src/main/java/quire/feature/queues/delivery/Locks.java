@@ -108,7 +108,8 @@ final class Locks {
                 .map(run -> run.value().lease())
                 .filter(lease -> lease.isHeldBy(worker))
                 .forEach(Lease::revoke);
-        return locked.removeIf(lock -> lock.lease().isHeldBy(worker) && !lock.lease().wasSent());
+        return locked.removeIf(
+                lock -> lock.lease().isHeldBy(worker) && !lock.lease().wasSent());
     }
 
     List<OffsetMap.Run<Lock>> removeExpired(long nowMillis) {
