@@ -8,6 +8,7 @@ import static quire.kafka.Requests.send;
 import static quire.kafka.Requests.write;
 import static quire.kafka.TestServer.await;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -88,8 +89,8 @@ class RefusedWriteOrderTest {
 
     @Test
     @ExpectedToFail(
-            value = "The first of them is refused, and the connection closed",
-            withExceptions = AssertionError.class)
+            value = "The first of them is refused, and the connection closed, which may cut the refusal off",
+            withExceptions = {AssertionError.class, UncheckedIOException.class})
     void javasRetriesAreStoredInTheirFirstOrderThoughTheyComeInReverse() {
         refuseThreeOfJavas();
         node.broker.isDiskFull = false;

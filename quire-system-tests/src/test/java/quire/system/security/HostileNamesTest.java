@@ -109,7 +109,7 @@ class HostileNamesTest {
                 .contains(
                         "CreateTopics carol.t\" outcome=\"done\"",
                         "CreateTopics carol.dry\" outcome=\"dry run\"",
-                        "CreatePartitions carol.t\" outcome=\"dry run\"",
+                        "CreatePartitions carol.t {partitions=2}\" outcome=\"dry run\"",
                         "\"AlterConfigs carol.t\" outcome=\"dry run\"",
                         "IncrementalAlterConfigs carol.t\" outcome=\"dry run\"");
     }
