@@ -4,6 +4,10 @@ The steps run in order on one cluster in three zones. NODE is a number, or c for
 
   calm:SECONDS  kill:NODE:SECONDS  empty:NODE  freeze:NODE:SECONDS  zone:NODE:SECONDS  roll[:NODES]
   slow-disk:NODE:SECONDS:MS  half-cpu:NODE:SECONDS  surge:RATE:SECONDS  storm:CLIENTS
+  links:SECONDS:MBIT[:QUEUE_MS[:ONE_WAY_MS[:LEAST_PERCENT[:INTO]]]]
+
+`links` needs root. It caps what each node sends to the others, from then on, and is then as `calm`. The queue is 200 ms deep and the way
+takes 1 ms, unless it says otherwise. With LEAST_PERCENT the rate changes every 50 ms, down to that. With INTO only the way to that node is capped.
 
 Each prints a line for its duration, and a fault prints another for the time until all is well again. A second is bad if
 quiet tenants' p99 is over 50 ms to the acknowledgement or 100 ms to the consumer, or hot tenants' is over 1 s.
@@ -32,6 +36,7 @@ from pathlib import Path
 
 from rig import hogs, minio, nodes
 from rig.generator import Generator
+from rig.links import Links
 from rig.machines import Machines
 
 from . import network, storm
@@ -80,6 +85,10 @@ def parse_arguments():
     return options
 
 
+def has_step(options, *names):
+    return any(name in names for name, *_ in options.steps)
+
+
 class Peak:
     def __init__(self, options, stack):
         self.options = options
@@ -91,11 +100,12 @@ class Peak:
             self.cores_by_node, rest = nodes.cores_by_node(options)
         # So that what a step adds doesn't slow the generator that measures.
         self.load_cores, self.spare_cores = rest[: -(len(rest) * 2 // 5) or None], rest[-(len(rest) * 2 // 5) :]
+        self.links = stack.enter_context(Links(self.spare_cores)) if has_step(options, "links") else None
         flags = f"-XX:ActiveProcessorCount={max(2, options.node_cores)} -Xms{options.heap} -Xmx{options.heap} -XX:+AlwaysPreTouch"
         disk = options.on_disk and stack.enter_context(tempfile.TemporaryDirectory(dir=options.on_disk))
         self.cluster = cluster = stack.enter_context(Machines(options, self.cores_by_node, flags, secure=True))
         cluster.racks = ZONES
-        if any(name == "slow-disk" for name, *_ in options.steps):
+        if has_step(options, "slow-disk"):
             cluster.environment["LD_PRELOAD"] = f"{hook_library()} {cluster.environment.get('LD_PRELOAD', '')}"
         cluster.prepare(options.tenants, options.hot_tenants)
         if disk:
@@ -189,6 +199,11 @@ def calm(_, seconds):
     time.sleep(int(seconds))
 
 
+def cap_links(peak, seconds, *conditions):
+    peak.links.set(*conditions)
+    time.sleep(int(seconds))
+
+
 def kill(peak, name, seconds, wipes=False):
     node = peak.node(name)
     peak.cluster.stop(node, signal.SIGKILL)
@@ -269,12 +284,12 @@ def log_in_at_once(peak, clients):
 
 
 STEPS = {"calm": calm, "kill": kill, "empty": empty, "freeze": freeze, "zone": zone, "roll": roll}
-STEPS |= {"slow-disk": slow_disk, "half-cpu": half_cpu, "surge": surge, "storm": log_in_at_once}
+STEPS |= {"slow-disk": slow_disk, "half-cpu": half_cpu, "surge": surge, "storm": log_in_at_once, "links": cap_links}
 
 
 def main():
     options = parse_arguments()
-    if any(name == "zone" for name, *_ in options.steps):
+    if has_step(options, "zone", "links"):
         network.enter_namespace()
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     with ExitStack() as stack:
@@ -284,7 +299,7 @@ def main():
             print(time.strftime("%H:%M:%S"), title, file=sys.stderr, flush=True)
             began = STEPS[name](peak, *arguments) or began
             print(f"{title}: {peak.describe(began)}", flush=True)
-            if name != "calm":
+            if name not in ("calm", "links"):
                 ended = time.monotonic()
                 print(time.strftime("%H:%M:%S"), "ended", file=sys.stderr, flush=True)
                 home = peak.await_well()
