@@ -82,6 +82,20 @@ def steal(seconds):
     return f"the host took {100 * grown['steal'] / max(1, grown['all']):.1f}%"
 
 
+def waits(before, after, nodes):
+    """Takes the cluster's metrics at two moments. Each figure is a part of the time, for the mean node."""
+    grown = {name: (count - before[name]) / (after["time"] - before["time"]) / nodes for name, count in after.items()}
+    causes = [
+        f"{found[2]} {found[1]} {short(part)}"
+        for name, part in grown.items()
+        if (found := re.fullmatch(r'quire_write_wait_seconds_total\{cause="(.*)",journals="(.*)"}', name)) and part >= 0.005
+    ]
+    return (
+        f"writes waited for: {', '.join(causes) or 'nothing that is counted'}; quiet ones were late {short(grown.get('quire_quiet_late_seconds_total', 0))}; "
+        f"{after['quire_in_sync_changes_total'] - before['quire_in_sync_changes_total']:.0f} changes of in-sync sets"
+    )
+
+
 def bucket(before, after):
     """Takes the cluster's metrics at two moments. Returns whether nothing was amiss, and a line."""
 

@@ -29,6 +29,7 @@ class LayeringTest {
             .importPackages("quire");
     private static final String[] STATE_MACHINES = {
         "quire.model..",
+        "quire.flow..",
         "quire.protocol..",
         "quire.partition..",
         "quire.replication..",
@@ -141,16 +142,18 @@ class LayeringTest {
     @Test
     void theCoresPackagesDependOnlyDownwards() {
         mayUseOnly("model");
-        mayUseOnly("spi", "model", "partition");
+        mayUseOnly("flow", "model");
+        mayUseOnly("spi", "model", "flow", "partition");
         mayUseOnly("protocol", "model", "spi", "registry");
         mayUseOnly("partition", "model", "spi", "registry");
-        mayUseOnly("replication", "model", "protocol");
-        mayUseOnly("controller", "model", "protocol", "feature.*.protocol");
+        mayUseOnly("replication", "model", "flow", "protocol");
+        mayUseOnly("controller", "model", "flow", "protocol", "feature.*.protocol");
         mayUseOnly("upgrade.store", "model.codec", "storage.checkpoint");
         mayUseOnly("storage", "upgrade.store", "model", "partition", "spi", "registry");
         mayUseOnly(
                 "broker",
                 "model",
+                "flow",
                 "protocol",
                 "partition",
                 "replication",
@@ -172,7 +175,7 @@ class LayeringTest {
                     .map(name -> "feature." + name);
             mayUseOnly(
                     "feature." + feature.getRelativeName(),
-                    Stream.concat(Stream.of("spi", "model", "partition"), declared)
+                    Stream.concat(Stream.of("spi", "model", "flow", "partition"), declared)
                             .toArray(String[]::new));
         }
         slices().matching("quire.feature.(*)..").should().beFreeOfCycles().check(QUIRE);

@@ -126,6 +126,7 @@ public final class BenchOptions {
         Workload.require(startRate > 0, "--start-rate must be positive");
         Workload.require(growth > 1 && growth <= 10, "--growth must be above 1 and at most 10");
         Workload.require(rate != null || workload.hotPeriod == null, "--hot-period needs --rate");
+        Workload.require(rate != null || workload.surge == 1, "--surge needs --rate");
         // It refuses a hot set that has too few tenants to move to.
         layout();
     }

@@ -4,9 +4,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import quire.flow.Work;
+import quire.flow.WriteWaits;
 import quire.model.Headroom;
 import quire.model.Ticks;
-import quire.model.budget.Work;
 import quire.model.entry.Entry;
 import quire.model.entry.JournalLog;
 import quire.model.entry.Payload;
@@ -170,10 +171,23 @@ public final class JournalLeader {
 
     public void tick() {
         feeds.values().forEach(feed -> feed.tick(own.round));
+        feeds.values().forEach(this::noteWaits);
         membership.tick(topology);
         advance();
         ticksUntilFloorReport = Math.max(0, ticksUntilFloorReport - 1);
         reportFloor();
+    }
+
+    private void noteWaits(FollowerFeed feed) {
+        if (feed.progress.flushedEnd < log.end() && inSync.awaited().contains(feed.progress.member)) {
+            WriteWaits waits = node.background().waits();
+            if (!feed.hasSentEverything()) {
+                waits.note(WriteWaits.Cause.FEED, inSync.row().kind());
+            }
+            if (feed.isLinkFull()) {
+                waits.note(WriteWaits.Cause.LINK, inSync.row().kind());
+            }
+        }
     }
 
     /** At once after a pause, and then once a second for as long as the row lags. An idle journal says nothing. */

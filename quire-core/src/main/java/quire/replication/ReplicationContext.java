@@ -1,8 +1,8 @@
 package quire.replication;
 
+import quire.flow.BackgroundBudget;
 import quire.model.Headroom;
 import quire.model.Network;
-import quire.model.budget.BackgroundBudget;
 import quire.model.metadata.JournalRequest;
 import quire.model.metadata.Member;
 

@@ -1,6 +1,6 @@
 package quire.spi;
 
-import quire.model.budget.BackgroundBudget;
+import quire.flow.BackgroundBudget;
 
 /** Gives the node's budget for background work its ticks, and lets features and metrics find it. */
 public record BudgetService(BackgroundBudget budget) implements NodeService {

@@ -19,6 +19,9 @@ final class ArrivalSchedule {
     private double meanGapNanos;
     private long nextNanos;
     private long endNanos;
+    private double surge = 1;
+    private long surgeFromNanos;
+    private long surgeUntilNanos;
 
     /** @param burst how many messages fall due together */
     ArrivalSchedule(List<LoadPartition> partitions, IntToDoubleFunction share, int burst, SplittableRandom random) {
@@ -40,7 +43,17 @@ final class ArrivalSchedule {
         nextNanos = untilNanos;
         if (rate * totalShare > 0) {
             meanGapNanos = 1e9 * burst / (rate * totalShare);
-            nextNanos = fromNanos + gap();
+            nextNanos = fromNanos;
+            nextNanos += gap();
+        }
+    }
+
+    /** Multiplies its hot partitions' rate between those times. */
+    void surgeIfHot(double factor, long fromNanos, long untilNanos) {
+        if (!partitions.isEmpty() && partitions.getFirst().kind == Kind.HOT) {
+            surge = factor;
+            surgeFromNanos = fromNanos;
+            surgeUntilNanos = untilNanos;
         }
     }
 
@@ -53,6 +66,7 @@ final class ArrivalSchedule {
     }
 
     private long gap() {
-        return Math.round(random.nextExponential() * meanGapNanos);
+        boolean isSurging = nextNanos - surgeFromNanos >= 0 && nextNanos - surgeUntilNanos < 0;
+        return Math.round(random.nextExponential() * meanGapNanos / (isSurging ? surge : 1));
     }
 }

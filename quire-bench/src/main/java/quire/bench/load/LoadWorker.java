@@ -114,6 +114,9 @@ final class LoadWorker {
 
     void load(double rate, long fromNanos, long measureFromNanos, long untilNanos) {
         meter.measureFrom(measureFromNanos);
+        long surgeUntilNanos =
+                workload.surgeTime == null ? untilNanos : measureFromNanos + workload.surgeTime.toNanos();
+        arrivals.forEach(stream -> stream.surgeIfHot(workload.surge, measureFromNanos, surgeUntilNanos));
         arrivals.forEach(stream -> stream.run(rate, fromNanos, untilNanos));
         if (movingHotLoad != null) {
             movingHotLoad.run(rate, fromNanos, measureFromNanos, untilNanos);

@@ -60,6 +60,19 @@ public final class Workload {
     public int hotCrowd;
 
     @Option(
+            names = "--surge",
+            paramLabel = "FACTOR",
+            description = "With --rate: hot tenants offer so many times their rate once measuring begins.")
+    public double surge = 1;
+
+    @Option(
+            names = "--surge-time",
+            paramLabel = "TIME",
+            converter = Converters.Time.class,
+            description = "How long that lasts. Default: to the end.")
+    public @Nullable Duration surgeTime;
+
+    @Option(
             names = "--quiet-share",
             paramLabel = "FRACTION",
             description = "The messages that quiet tenants send, one to a request.")
@@ -242,6 +255,10 @@ public final class Workload {
         require(
                 !stockHot || (hotPeriod == null && evenBatch == 0),
                 "--stock-hot needs a fixed hot set, so neither --hot-period nor --even");
+        require(surge > 0 && surge <= 1000, "--surge must be above 0 and at most 1000");
+        require(
+                surge == 1 || (hotPeriod == null && evenBatch == 0),
+                "--surge needs a fixed hot set, so neither --hot-period nor --even");
         require(quietShare > 0 && quietShare <= 1, "--quiet-share must be above 0 and at most 1");
         require(messageBytes >= Payloads.MIN_BYTES, "--message-size must be at least " + Payloads.MIN_BYTES);
         require(

@@ -45,8 +45,8 @@ import quire.broker.write.WritePathFactory;
 import quire.feature.tiering.bucket.BucketService;
 import quire.feature.tiering.bucket.ClusterRoll;
 import quire.feature.tiering.read.TierReader;
+import quire.flow.BackgroundBudget;
 import quire.model.Headroom;
-import quire.model.budget.BackgroundBudget;
 import quire.model.metadata.Catalog;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.Route;
@@ -171,6 +171,7 @@ final class NodeAssembler {
                 store::isBacklogged,
                 host,
                 telemetry,
+                background.waits(),
                 delayNanos -> {
                     background.onQuietCommit(delayNanos);
                     background.runWaiting();

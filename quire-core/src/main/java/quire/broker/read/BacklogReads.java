@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.history.ReadScheduler;
+import quire.flow.BackgroundBudget;
+import quire.flow.Work;
 import quire.model.FairQueue;
 import quire.model.WatchedFuture;
-import quire.model.budget.BackgroundBudget;
-import quire.model.budget.Work;
 import quire.model.entry.CommittedBatch;
 
 /**

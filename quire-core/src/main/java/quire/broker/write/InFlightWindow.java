@@ -2,7 +2,7 @@ package quire.broker.write;
 
 import java.util.HashMap;
 import java.util.Map;
-import quire.model.budget.QuietDelay;
+import quire.flow.QuietDelay;
 import quire.model.entry.BatchBytes;
 
 /**

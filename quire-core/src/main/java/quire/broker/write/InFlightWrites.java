@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import quire.broker.AppendResult;
 import quire.broker.LedJournal;
 import quire.broker.status.Telemetry;
+import quire.flow.WriteWaits.Cause;
 import quire.model.Outcome;
 import quire.model.metadata.JournalKind;
 import quire.storage.Replica;
@@ -55,6 +56,11 @@ final class InFlightWrites {
 
     boolean hasRoom() {
         return appendedCost < window.journalShare() && !isDiskBacklogged.getAsBoolean();
+    }
+
+    /** Only while it has no room. */
+    Cause whyNoRoom() {
+        return isDiskBacklogged.getAsBoolean() ? Cause.DISK : Cause.JOURNAL_SHARE;
     }
 
     boolean hasRoomFor(String tenant, WindowTurns.Journal journal) {

@@ -1,7 +1,7 @@
 package quire.broker.write;
 
+import quire.flow.QuietDelay;
 import quire.model.Ticks;
-import quire.model.budget.QuietDelay;
 
 /**
  * How much an {@link InFlightWindow} admits. No fixed size will do: where commits take 50 ms busy tenants need megabytes

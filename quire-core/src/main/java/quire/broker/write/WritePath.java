@@ -1,6 +1,7 @@
 package quire.broker.write;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -9,6 +10,7 @@ import quire.broker.replica.LeaderLog;
 import quire.broker.status.Telemetry;
 import quire.feature.producers.ProducerEntry;
 import quire.feature.producers.Sequencer;
+import quire.flow.WriteWaits.Cause;
 import quire.model.FairQueue;
 import quire.model.Outcome;
 import quire.model.RetryStyle;
@@ -34,10 +36,14 @@ public final class WritePath {
     private final TransactionalWrites transactional;
     private final Runnable settleSoon;
     private final Telemetry telemetry;
+    private final Consumer<Cause> waits;
     private final LongSupplier nanos;
     private final FairQueue<ProducedBatch> waiting = new FairQueue<>();
     private final WindowTurns.Journal inLine = this::wantsRoomFor;
     private final WindowTurns.Journal inLineForLarge = _ -> wantsRoomForLarge();
+
+    /** What last kept a write out while the journal was open and had room. */
+    private Cause lastObstacle = Cause.WINDOW;
 
     WritePath(
             int journalId,
@@ -52,6 +58,7 @@ public final class WritePath {
             TransactionalWrites transactional,
             Runnable settleSoon,
             Telemetry telemetry,
+            Consumer<Cause> waits,
             LongSupplier nanos) {
         this.journalId = journalId;
         this.log = log;
@@ -66,6 +73,7 @@ public final class WritePath {
         this.transactional = transactional;
         this.settleSoon = settleSoon;
         this.telemetry = telemetry;
+        this.waits = waits;
         this.nanos = nanos;
     }
 
@@ -97,9 +105,16 @@ public final class WritePath {
     }
 
     private boolean mayGo(ProducedBatch write) {
-        return !isHeldBack(write)
-                && inFlight.hasRoomFor(write.topic().tenant(), inLine)
-                && (!InFlightWindow.isLarge(write.cost()) || inFlight.hasRoomForLarge(inLineForLarge, write.cost()));
+        if (isHeldBack(write)) {
+            lastObstacle = log.leader().holdsBackForFollower(write.batch().length()) ? Cause.REJOIN : Cause.SPACE;
+            return false;
+        }
+        if (inFlight.hasRoomFor(write.topic().tenant(), inLine)
+                && (!InFlightWindow.isLarge(write.cost()) || inFlight.hasRoomForLarge(inLineForLarge, write.cost()))) {
+            return true;
+        }
+        lastObstacle = Cause.WINDOW;
+        return false;
     }
 
     private boolean wantsRoomForLarge() {
@@ -291,6 +306,7 @@ public final class WritePath {
             transactional.refuseAll(Outcome.UNAVAILABLE);
         }
         if (hasWaiting()) {
+            waits.accept(!log.isOpen() ? Cause.CLOSED : inFlight.hasRoom() ? lastObstacle : inFlight.whyNoRoom());
             waiting.removeIf(ProducedBatch.andThoseBehind(isOverdue.or(ProducedBatch::isAbandoned)))
                     .forEach(write -> write.refuse(Outcome.UNAVAILABLE, telemetry));
         }

@@ -10,6 +10,7 @@ import quire.broker.status.Telemetry;
 import quire.feature.producers.Sequencer;
 import quire.feature.transactions.partition.JournalTransactions;
 import quire.feature.transactions.partition.TransactionGate;
+import quire.flow.WriteWaits;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.JournalKind;
 import quire.spi.BatchSource;
@@ -25,6 +26,7 @@ public final class WritePathFactory {
     private final BooleanSupplier isDiskBacklogged;
     private final Host host;
     private final Telemetry telemetry;
+    private final WriteWaits waits;
     private final LongConsumer quietDelays;
 
     public WritePathFactory(
@@ -36,6 +38,7 @@ public final class WritePathFactory {
             BooleanSupplier isDiskBacklogged,
             Host host,
             Telemetry telemetry,
+            WriteWaits waits,
             LongConsumer quietDelays) {
         this.quietWindow = quietWindow;
         this.hotWindow = hotWindow;
@@ -45,6 +48,7 @@ public final class WritePathFactory {
         this.isDiskBacklogged = isDiskBacklogged;
         this.host = host;
         this.telemetry = telemetry;
+        this.waits = waits;
         this.quietDelays = quietDelays;
     }
 
@@ -65,6 +69,7 @@ public final class WritePathFactory {
                 new TransactionalWrites(gate, sequencer, telemetry),
                 settleSoon,
                 telemetry,
+                cause -> waits.note(cause, journal.row().kind()),
                 host::elapsedNanos);
     }
 

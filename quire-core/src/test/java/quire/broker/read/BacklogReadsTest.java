@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quire.broker.history.ReadScheduler.Read;
+import quire.flow.BackgroundBudget;
 import quire.model.Ticks;
-import quire.model.budget.BackgroundBudget;
 import quire.model.entry.BatchBytes;
 import quire.model.entry.CommittedBatch;
 

@@ -6,7 +6,7 @@ import java.util.Random;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import quire.model.budget.BackgroundBudget;
+import quire.flow.BackgroundBudget;
 
 class InFlightWindowTest {
     private static final int MIB = 1 << 20;

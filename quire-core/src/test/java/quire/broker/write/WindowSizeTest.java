@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
-import quire.model.budget.BackgroundBudget;
+import quire.flow.BackgroundBudget;
 
 /** Tenants flood hot journals, whose batches commit in order at the rate of one path. */
 class WindowSizeTest {

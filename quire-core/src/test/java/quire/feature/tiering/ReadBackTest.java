@@ -17,7 +17,7 @@ import quire.feature.tiering.object.Envelope;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectWriter;
 import quire.feature.tiering.object.ReadBack;
-import quire.model.budget.AmpleBudget;
+import quire.flow.AmpleBudget;
 import quire.model.codec.MalformedException;
 import quire.model.metadata.Restoration;
 import quire.spi.BucketException;

@@ -18,6 +18,9 @@ import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.feature.compaction.Cleaner;
 import quire.feature.queues.QueueCounters;
 import quire.feature.queues.QueueService;
+import quire.flow.BackgroundBudget;
+import quire.flow.Work;
+import quire.flow.WriteWaits;
 import quire.groups.limits.GroupStats;
 import quire.http.NodeView;
 import quire.http.Response;
@@ -27,8 +30,6 @@ import quire.http.inventory.SharedAnswer;
 import quire.http.report.ClusterReport;
 import quire.http.report.NodeStatusReport;
 import quire.kafka.KafkaStats;
-import quire.model.budget.BackgroundBudget;
-import quire.model.budget.Work;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeCondition;
@@ -228,6 +229,18 @@ public final class Metrics {
                 "quire.held.back.seconds",
                 budget.overloadedSeconds(),
                 "Time in which it held busy tenants back, since quiet writes were late.");
+        for (WriteWaits.Cause cause : WriteWaits.Cause.values()) {
+            for (boolean isHot : new boolean[] {false, true}) {
+                out.counter(
+                        "quire.write.wait.seconds",
+                        budget.waits().seconds(cause, isHot),
+                        "Time in which any write to its hot or its quiet journals waited for that cause.",
+                        "cause",
+                        cause.name().toLowerCase(Locale.ROOT),
+                        "journals",
+                        isHot ? "hot" : "quiet");
+            }
+        }
         for (Work work : Work.values()) {
             out.gauge(
                     "quire.background.allowed.bytes",

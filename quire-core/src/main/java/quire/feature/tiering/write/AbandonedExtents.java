@@ -13,7 +13,7 @@ import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.ObjectReader;
 import quire.feature.tiering.object.ObjectWriter;
-import quire.model.budget.Work;
+import quire.flow.Work;
 import quire.model.entry.CommittedBatch;
 
 /**

@@ -22,8 +22,8 @@ import quire.feature.tiering.object.Span;
 import quire.feature.tiering.state.Proofs;
 import quire.feature.tiering.state.Run;
 import quire.feature.tiering.state.TierMap;
+import quire.flow.Work;
 import quire.model.WatchedFuture;
-import quire.model.budget.Work;
 import quire.spi.BucketException;
 import quire.spi.PieceView;
 

@@ -21,8 +21,8 @@ import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.ObjectReader;
 import quire.feature.tiering.object.Place;
 import quire.feature.tiering.object.ReadBack;
+import quire.flow.Work;
 import quire.model.WatchedFuture;
-import quire.model.budget.Work;
 import quire.model.codec.MalformedException;
 import quire.model.entry.BatchView;
 

@@ -15,8 +15,8 @@ import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.ReadBack;
 import quire.feature.tiering.state.Proofs;
 import quire.feature.tiering.state.TierEntry;
+import quire.flow.Work;
 import quire.model.WatchedFuture;
-import quire.model.budget.Work;
 import quire.spi.BucketException;
 
 /**

@@ -14,8 +14,8 @@ import quire.feature.tiering.bucket.Failures;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.ReadBack;
+import quire.flow.Work;
 import quire.model.WatchedFuture;
-import quire.model.budget.Work;
 
 /**
  * The extents that offer a {@link MapRebuild} the same offsets as others. What a new map leaves out is swept up, so the one that it takes

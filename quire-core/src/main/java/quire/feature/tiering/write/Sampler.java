@@ -18,7 +18,7 @@ import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.object.ReadBack;
 import quire.feature.tiering.state.Run;
 import quire.feature.tiering.state.TierMap;
-import quire.model.budget.Work;
+import quire.flow.Work;
 import quire.spi.BucketException;
 import quire.spi.PieceView;
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import quire.feature.tiering.SimulatedBucket;
 import quire.feature.tiering.SimulatedBucket.Fault;
 import quire.feature.tiering.bucket.BucketTraffic.Request;
-import quire.model.budget.AmpleBudget;
+import quire.flow.AmpleBudget;
 import quire.model.codec.MalformedException;
 import quire.model.metadata.Restoration;
 import quire.spi.BucketHost;

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quire.feature.tiering.SimulatedBucket;
-import quire.model.budget.AmpleBudget;
+import quire.flow.AmpleBudget;
 import quire.model.metadata.Address;
 import quire.model.metadata.Change;
 import quire.model.metadata.ChangeSet;

@@ -1,4 +1,4 @@
-package quire.model.budget;
+package quire.flow;
 
 /** The kinds of background work, and the rates between which each is held. */
 public enum Work {

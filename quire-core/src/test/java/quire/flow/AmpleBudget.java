@@ -1,4 +1,4 @@
-package quire.model.budget;
+package quire.flow;
 
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -1,4 +1,4 @@
-package quire.model.budget;
+package quire.flow;
 
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +19,7 @@ public final class BackgroundBudget {
 
     private final LongSupplier nanos;
     private final QuietDelay delay = new QuietDelay();
+    private final WriteWaits waits = new WriteWaits();
     private final WorkRate[] rates;
     private final long[] grownBytes = new long[Work.values().length];
     private final AtomicInteger waiting = new AtomicInteger();
@@ -83,8 +84,13 @@ public final class BackgroundBudget {
         return delay;
     }
 
+    public WriteWaits waits() {
+        return waits;
+    }
+
     /** For the engine thread. */
     public void tick() {
+        waits.tick();
         boolean isAnyHeldBack = delay.isAnyHeldBack();
         QuietDelay.Verdict verdict = delay.tick();
         int late = verdict == QuietDelay.Verdict.LATE ? 1 : 0;
