@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 
 /** How long a thread has run, and waited for a core, since it began. No clock can tell that wait from sleep, but Linux counts it. */
 record CpuTimes(long ranNanos, long waitedNanos) {
@@ -11,8 +14,28 @@ record CpuTimes(long ranNanos, long waitedNanos) {
 
     /** Empty where the system keeps no such count. */
     static Optional<CpuTimes> ofThisThread() {
+        return read(OF_THIS_THREAD);
+    }
+
+    /** Both times together, of an executor's one thread, for any other thread to ask. 0 where the system keeps no such count. */
+    static LongSupplier busyNanosOf(Executor thread) {
+        var file = new AtomicReference<Optional<Path>>(Optional.empty());
+        thread.execute(() -> {
+            try {
+                file.set(Optional.of(OF_THIS_THREAD.toRealPath()));
+            } catch (IOException noCount) {
+                // It stays unknown.
+            }
+        });
+        return () -> file.get()
+                .flatMap(CpuTimes::read)
+                .map(times -> times.ranNanos + times.waitedNanos)
+                .orElse(0L);
+    }
+
+    private static Optional<CpuTimes> read(Path file) {
         try {
-            String[] totals = Files.readString(OF_THIS_THREAD).split(" ", 3);
+            String[] totals = Files.readString(file).split(" ", 3);
             return Optional.of(new CpuTimes(Long.parseLong(totals[0]), Long.parseLong(totals[1])))
                     .filter(times -> times.ranNanos > 0);
         } catch (IOException noCount) {

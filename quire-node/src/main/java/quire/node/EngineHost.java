@@ -123,7 +123,9 @@ final class EngineHost implements Host {
                         StoreConfig.sizedFor(config.id(), heapBytes).cacheBytes(), bucketHost != null)
                 .queuedBytes();
         var random = new SecureRandom();
-        var storeThreads = new StoreThreads(engineThread, threads("flusher", 1), threads("storage", 1));
+        Executor storage = threads("storage", 1);
+        var storeThreads =
+                new StoreThreads(engineThread, threads("flusher", 1), storage, CpuTimes.busyNanosOf(storage));
         this.store = LogStore.open(
                 FileDisk.at(config.data().resolve("store")),
                 StoreConfig.sizedFor(config.id(), heapBytes)

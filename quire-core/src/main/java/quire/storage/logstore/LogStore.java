@@ -48,7 +48,7 @@ public final class LogStore implements Store {
     private final DeferredRecovery withholding;
     private final Supplier<StoreStats> stats;
     private final LongPredicate trialRead;
-    private final DiskStallDetector stall = new DiskStallDetector();
+    private final DiskStallDetector stall;
 
     /** Recovers what the disk holds, and blocks while it does. The store owns the disk from now on. */
     public static LogStore open(Disk disk, StoreConfig config, StoreThreads threads, RandomGenerator random)
@@ -92,6 +92,7 @@ public final class LogStore implements Store {
         this.withholding = withholding;
         this.stats = stats;
         this.trialRead = trialRead;
+        this.stall = new DiskStallDetector(tasks::backgroundCpuNanos);
         log.whenFlushed(this::noteFlush);
     }
 
@@ -207,7 +208,9 @@ public final class LogStore implements Store {
         stall.tick(isFarBehind(), checkpointer.replayWork(), tasks.doneInBackground() + disk.checkpointSyncs());
         if (stall.isStalled() && !wasStalled) {
             LOG.warn(
-                    "Checkpoints in {} have stalled, so this node makes way for other replicas. Check the disk.", disk);
+                    "Checkpoints in {} have stalled, so this node makes way for other replicas. {}",
+                    disk,
+                    stall.isShortOfCpu() ? "It is short of CPU." : "Check the disk.");
         }
     }
 

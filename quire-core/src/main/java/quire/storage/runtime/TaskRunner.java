@@ -52,6 +52,11 @@ public final class TaskRunner {
         return doneInBackground.get();
     }
 
+    /** As in {@link StoreThreads}. */
+    public long backgroundCpuNanos() {
+        return threads.backgroundCpuNanos().getAsLong();
+    }
+
     /** Runs the task unless the store has stopped. Its failure stops the store: a failed flush is never retried. */
     private void run(Executor lane, DiskTask task) {
         lane.execute(() -> {

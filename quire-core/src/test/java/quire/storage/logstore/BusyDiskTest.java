@@ -35,12 +35,37 @@ class BusyDiskTest {
     }
 
     @Test
+    void aThreadThatWaitsSecondsForACoreIsNoStall() {
+        for (int tick = 0; tick < 5 * Ticks.PER_SECOND; tick++) {
+            running.backgroundCpuNanos += Ticks.MILLIS * 900_000L;
+            running.tick();
+            running.drainForeground();
+        }
+
+        assertThat(workload.store().isBacklogged()).isTrue();
+        assertThat(workload.store().isStalled()).isFalse();
+    }
+
+    @Test
+    void aThreadThatNeverGetsACoreStallsInTimeForWritesToResumeAndTheDiskIsNotBlamed() {
+        DiskStallDetector watch = new DiskStallDetector(() -> running.backgroundCpuNanos);
+        for (int tick = 0; tick < 6 * Ticks.PER_SECOND; tick++) {
+            running.backgroundCpuNanos += Ticks.MILLIS * 900_000L;
+            watch.tick(true, 100, 0);
+        }
+
+        assertThat(watch.isStalled()).isTrue();
+        assertThat(watch.isShortOfCpu()).isTrue();
+    }
+
+    @Test
     void aThreadThatKeepsMovingButFinishesNoCheckpointStallsInTimeForWritesToResume() {
-        DiskStallDetector watch = new DiskStallDetector();
+        DiskStallDetector watch = new DiskStallDetector(() -> 0);
         for (int tick = 0; tick < 6 * Ticks.PER_SECOND; tick++) {
             watch.tick(true, 100, tick);
         }
         assertThat(watch.isStalled()).isTrue();
+        assertThat(watch.isShortOfCpu()).isFalse();
 
         watch.tick(true, 99, 0);
         assertThat(watch.isStalled()).isFalse();

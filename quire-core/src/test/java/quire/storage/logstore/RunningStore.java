@@ -22,6 +22,8 @@ final class RunningStore implements Store.Listener {
     final List<Damage> damage = new ArrayList<>();
     final List<IOException> failures = new ArrayList<>();
 
+    long backgroundCpuNanos;
+
     private final RandomGenerator random;
     private final List<Queue<Runnable>> lanes = List.of(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
     private long nowMillis;
@@ -29,7 +31,8 @@ final class RunningStore implements Store.Listener {
     RunningStore(SimulatedDisk disk, StoreConfig config, RandomGenerator random) throws IOException {
         this.disk = disk;
         this.random = random;
-        var threads = new StoreThreads(lanes.get(0)::add, lanes.get(1)::add, lanes.get(2)::add);
+        var threads =
+                new StoreThreads(lanes.get(0)::add, lanes.get(1)::add, lanes.get(2)::add, () -> backgroundCpuNanos);
         store = LogStore.open(disk, config, threads, random);
         store.listen(this);
     }
