@@ -119,6 +119,11 @@ final class FollowerFeed {
         return network.isLinkFull(progress.member.node());
     }
 
+    /** Whether entries are unsent because the follower has so much to flush. */
+    boolean awaitsFlush() {
+        return unflushedBytes >= MAX_UNFLUSHED_BYTES && !hasSentEverything();
+    }
+
     boolean hasSentEverything() {
         return nextPosition == log.end();
     }

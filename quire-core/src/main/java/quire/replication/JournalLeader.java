@@ -181,7 +181,7 @@ public final class JournalLeader {
     private void noteWaits(FollowerFeed feed) {
         if (feed.progress.flushedEnd < log.end() && inSync.awaited().contains(feed.progress.member)) {
             WriteWaits waits = node.background().waits();
-            if (!feed.hasSentEverything()) {
+            if (feed.awaitsFlush()) {
                 waits.note(WriteWaits.Cause.FEED, inSync.row().kind());
             }
             if (feed.isLinkFull()) {
