@@ -11,6 +11,7 @@ takes 1 ms, unless it says otherwise. With LEAST_PERCENT the rate changes every 
 
 Each prints a line for its duration, and a fault prints another for the time until all is well again. A second is bad if
 quiet tenants' p99 is over 50 ms to the acknowledgement or 100 ms to the consumer, or hot tenants' is over 1 s.
+With --stock, each line also gives the longest wait of Java's own clients. The last line is for all faults, each until its journals were home.
 Take the rate as 65% of what `benchmarks/service` sustains with the same nodes. Exits 0 if every message was verified.
 
 --thirty stands for the whole service on one large machine:
@@ -42,6 +43,7 @@ from rig.machines import Machines
 from . import network, storm
 from .cluster import until
 from .deployment import hook_library
+from .stock_tenants import StockTenants
 
 ZONES = 3
 PARTITIONS_PER_TENANT = 5
@@ -62,6 +64,7 @@ def parse_arguments():
     add("--rate", type=int, required=True, help="messages a second, of the whole cluster")
     add("--tenants", type=int, default=2000, help="default: %(default)s")
     add("--hot-tenants", type=int, default=12, help="with five partitions each; default: %(default)s")
+    add("--stock", type=int, default=0, metavar="TENANTS", help="so many also have Java's producer, and its consumer in a group")
     add("--retention", default="15s", help="of hot partitions, which bounds what a node must copy; default: %(default)s")
     add("--warmup", type=int, default=40, metavar="SECONDS", help="default: %(default)s")
     add("--patience", type=int, default=75, metavar="SECONDS", help="for all to be well after a fault; default: %(default)s")
@@ -126,7 +129,10 @@ class Peak:
         self.load = stack.enter_context(self.generator("load", self.load_cores, options.tenants, words))
         self.reader = threading.Thread(target=self.follow, daemon=True)
         self.reader.start()
+        self.stock = options.stock and stack.enter_context(StockTenants(options, cluster, self.spare_cores))
         until("the load to warm up", lambda: self.seconds or not self.reader.is_alive(), seconds=900)
+        if self.stock:
+            self.stock.await_start()
 
     def generator(self, name, cores, tenants, words):
         hot = PARTITIONS_PER_TENANT * self.options.hot_tenants
@@ -159,7 +165,10 @@ class Peak:
             f"{sum(not self.is_good(second) for second in seconds)} of {len(seconds)} s bad; stall {max(slowest):.0f} ms; "
             f"quiet p99 {statistics.median(quiet):.0f}, worst {max(quiet):.0f}; hot p99 {max(hot):.0f}; "
             f"{statistics.mean(acknowledged):.0f}/s"
-        )
+        ) + self.describe_stock(since)
+
+    def describe_stock(self, since):
+        return f"; {self.stock.describe(since)}" if self.stock else ""
 
     def survey(self):
         answers = (self.cluster.ask(node, "/api/cluster") for node in self.cluster.nodes())
@@ -192,7 +201,7 @@ class Peak:
 
     def finish(self):
         (self.cluster.folder / "stop").touch()
-        return self.load.process.wait()
+        return (self.stock and self.stock.finish()) or self.load.process.wait()
 
 
 def calm(_, seconds):
@@ -293,7 +302,7 @@ def main():
         network.enter_namespace()
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     with ExitStack() as stack:
-        peak = Peak(options, stack)
+        peak, faulty = Peak(options, stack), []
         for name, *arguments in options.steps:
             title, began = ":".join([name, *arguments]), time.monotonic()
             print(time.strftime("%H:%M:%S"), title, file=sys.stderr, flush=True)
@@ -304,4 +313,8 @@ def main():
                 print(time.strftime("%H:%M:%S"), "ended", file=sys.stderr, flush=True)
                 home = peak.await_well()
                 print(f"  after: {peak.describe(ended)}; home after {home} s; shares {peak.shares()}", flush=True)
+                faulty += [second for second in peak.since(began) if home is None or second.ended <= ended + home + 1]
+        if faulty:
+            bad = sum(not peak.is_good(second) for second in faulty)
+            print(f"in all: {bad} of {len(faulty)} s bad, {100 * bad / len(faulty):.0f}%{peak.describe_stock(faulty[0].ended - 1)}", flush=True)
         return peak.finish()
