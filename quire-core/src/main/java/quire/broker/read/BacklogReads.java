@@ -15,6 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.history.ReadScheduler;
 import quire.flow.BackgroundBudget;
+import quire.flow.CatchUpReadCredits;
+import quire.flow.LightReaders;
 import quire.flow.Work;
 import quire.model.FairQueue;
 import quire.model.WatchedFuture;

@@ -10,6 +10,8 @@ import java.util.function.Predicate;
 import quire.broker.AppendResult;
 import quire.broker.LedJournal;
 import quire.broker.status.Telemetry;
+import quire.flow.InFlightWindow;
+import quire.flow.WindowTurns;
 import quire.flow.WriteWaits.Cause;
 import quire.model.Outcome;
 import quire.model.metadata.JournalKind;

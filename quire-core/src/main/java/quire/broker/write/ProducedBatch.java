@@ -10,6 +10,7 @@ import quire.broker.ProducerConnection;
 import quire.broker.RetryContext;
 import quire.broker.replica.LeaderLog;
 import quire.broker.status.Telemetry;
+import quire.flow.InFlightWindow;
 import quire.model.Outcome;
 import quire.model.Ticks;
 import quire.model.entry.BatchBytes;

@@ -10,6 +10,8 @@ import quire.broker.replica.LeaderLog;
 import quire.broker.status.Telemetry;
 import quire.feature.producers.ProducerEntry;
 import quire.feature.producers.Sequencer;
+import quire.flow.InFlightWindow;
+import quire.flow.WindowTurns;
 import quire.flow.WriteWaits.Cause;
 import quire.model.FairQueue;
 import quire.model.Outcome;

@@ -10,6 +10,7 @@ import quire.broker.status.Telemetry;
 import quire.feature.producers.Sequencer;
 import quire.feature.transactions.partition.JournalTransactions;
 import quire.feature.transactions.partition.TransactionGate;
+import quire.flow.InFlightWindow;
 import quire.flow.WriteWaits;
 import quire.model.metadata.ClusterState;
 import quire.model.metadata.JournalKind;

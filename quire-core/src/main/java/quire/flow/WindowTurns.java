@@ -1,4 +1,4 @@
-package quire.broker.write;
+package quire.flow;
 
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -9,8 +9,8 @@ import java.util.SequencedSet;
  * Has journals take turns at a tenant's room in a window. Otherwise the journal whose commit has made the room would
  * always fill it again, and the tenant's other journals would wait for as long as it is busy.
  */
-final class WindowTurns {
-    interface Journal {
+public final class WindowTurns {
+    public interface Journal {
         /** Whether nothing but the window keeps the tenant's next write out. */
         boolean wantsRoomFor(String tenant);
     }

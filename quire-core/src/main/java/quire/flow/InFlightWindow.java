@@ -1,8 +1,7 @@
-package quire.broker.write;
+package quire.flow;
 
 import java.util.HashMap;
 import java.util.Map;
-import quire.flow.QuietDelay;
 import quire.model.entry.BatchBytes;
 
 /**
@@ -47,7 +46,7 @@ public final class InFlightWindow {
     }
 
     /** The most that one journal may take, so that a stalled one leaves room for the rest. */
-    int journalShare() {
+    public int journalShare() {
         return maxBytes / 2;
     }
 
@@ -55,7 +54,7 @@ public final class InFlightWindow {
      * A tenant with nothing in the window always has room for one batch. Others may use their limit while the
      * window has room, and an equal share of it once it is full.
      */
-    boolean hasRoomFor(String tenant) {
+    public boolean hasRoomFor(String tenant) {
         int[] cost = costByTenant.get(tenant);
         if (cost == null) {
             return true;
@@ -69,11 +68,11 @@ public final class InFlightWindow {
     }
 
     /** Like {@link #hasRoomFor}, but only in that journal's turn. */
-    boolean hasRoomFor(String tenant, WindowTurns.Journal journal) {
+    public boolean hasRoomFor(String tenant, WindowTurns.Journal journal) {
         return turns.mayTake(tenant, journal, hasRoomFor(tenant));
     }
 
-    static boolean isLarge(int cost) {
+    public static boolean isLarge(int cost) {
         return cost > LARGE_COST;
     }
 
@@ -83,7 +82,7 @@ public final class InFlightWindow {
      *
      * @param journalCost what its journal would then have in the window
      */
-    boolean hasRoomForLarge(WindowTurns.Journal journal, int journalCost) {
+    public boolean hasRoomForLarge(WindowTurns.Journal journal, int journalCost) {
         if (areAllBusy && journalCost <= size.journalBytes() && largeCost < maxBytes) {
             return true;
         }
@@ -100,7 +99,7 @@ public final class InFlightWindow {
         largeCost += isLarge(cost) ? cost : 0;
     }
 
-    void release(String tenant, int cost) {
+    public void release(String tenant, int cost) {
         costByTenant.computeIfPresent(tenant, (_, held) -> (held[0] -= cost) == 0 ? null : held);
         totalCost -= cost;
         largeCost -= isLarge(cost) ? cost : 0;

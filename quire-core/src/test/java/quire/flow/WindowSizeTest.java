@@ -1,4 +1,4 @@
-package quire.broker.write;
+package quire.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
-import quire.flow.BackgroundBudget;
 
 /** Tenants flood hot journals, whose batches commit in order at the rate of one path. */
 class WindowSizeTest {

@@ -1,4 +1,4 @@
-package quire.broker.read;
+package quire.flow;
 
 import java.util.LinkedHashMap;
 
@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
  * budget for background work gives: for each byte that its partition grows, it may read two without waiting. A consumer is known
  * by where its last read ended, so each of a partition's consumers has its own credit.
  */
-final class CatchUpReadCredits {
+public final class CatchUpReadCredits {
     private static final int BYTES_READ_PER_BYTE_WRITTEN = 2;
     private static final int MOST_CREDIT_BYTES = 64 << 20;
     /** Any read may go on this much credit, and then leaves a debt. */
@@ -23,7 +23,7 @@ final class CatchUpReadCredits {
     private final LinkedHashMap<Place, Credit> credits = new LinkedHashMap<>();
 
     /** Whether the consumer that is at this offset has earned a read. Credit accrues from the first time of asking. */
-    boolean hasEarned(long partitionId, long offset, long bytesEver) {
+    public boolean hasEarned(long partitionId, long offset, long bytesEver) {
         Place place = new Place(partitionId, offset);
         Credit before = credits.getOrDefault(place, new Credit(0, bytesEver));
         long earned = BYTES_READ_PER_BYTE_WRITTEN * (bytesEver - before.bytesEver);
@@ -36,7 +36,7 @@ final class CatchUpReadCredits {
     }
 
     /** The consumer has moved on, and has spent this much credit doing so. */
-    void advance(long partitionId, long fromOffset, long toOffset, long spentBytes) {
+    public void advance(long partitionId, long fromOffset, long toOffset, long spentBytes) {
         Credit credit = credits.remove(new Place(partitionId, fromOffset));
         if (credit != null) {
             credits.putLast(new Place(partitionId, toOffset), new Credit(credit.bytes - spentBytes, credit.bytesEver));

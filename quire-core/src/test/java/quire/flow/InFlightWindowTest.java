@@ -1,4 +1,4 @@
-package quire.broker.write;
+package quire.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,7 +6,6 @@ import java.util.Random;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import quire.flow.BackgroundBudget;
 
 class InFlightWindowTest {
     private static final int MIB = 1 << 20;

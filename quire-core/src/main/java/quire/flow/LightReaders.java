@@ -1,4 +1,4 @@
-package quire.broker.read;
+package quire.flow;
 
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +9,7 @@ import quire.model.entry.CommittedBatch;
  * The tenants that have had little of the reader threads lately. One slow read of another tenant can leave
  * the budget for backlogs in debt for a second, so these may go ahead of it, one read at a time and for a twentieth of a thread.
  */
-final class LightReaders {
+public final class LightReaders {
     private static final long NANOS_PER_TICK = 5_000_000;
 
     /** Several ticks' worth, or one read that met a pause of the process would hold up the next for as many ticks. */
@@ -31,36 +31,36 @@ final class LightReaders {
     private boolean isRunning;
 
     /** What a sound disk needs for them. A fetch that took longer was waiting for others, which doesn't make its tenant heavy. */
-    static long usualNanos(List<CommittedBatch> batches) {
+    public static long usualNanos(List<CommittedBatch> batches) {
         return batches.stream()
                 .mapToLong(batch ->
                         NANOS_PER_BATCH + NANOS_PER_BYTE * batch.bytes().length())
                 .sum();
     }
 
-    boolean includes(String tenant) {
+    public boolean includes(String tenant) {
         return recentNanos.getOrDefault(tenant, 0L) < LIGHT_NANOS;
     }
 
-    boolean mayStart(int tenantsWaiting) {
+    public boolean mayStart(int tenantsWaiting) {
         return tenantsWaiting > 0 && tenantsWaiting <= MOST_TENANTS_WAITING && !isRunning && spentNanos < LIGHT_NANOS;
     }
 
-    void started() {
+    public void started() {
         isRunning = true;
     }
 
-    void finished(long tookNanos) {
+    public void finished(long tookNanos) {
         isRunning = false;
         spentNanos += tookNanos;
     }
 
     /** For any read, paced or not. */
-    void charge(String tenant, long tookNanos) {
+    public void charge(String tenant, long tookNanos) {
         recentNanos.merge(tenant, tookNanos, Long::sum);
     }
 
-    void tick() {
+    public void tick() {
         spentNanos = Math.max(0, spentNanos - NANOS_PER_TICK);
         recentNanos.replaceAll((_, nanos) -> nanos - nanos / 8);
         recentNanos.values().removeIf(nanos -> nanos < FORGOTTEN_NANOS);

@@ -1,6 +1,5 @@
-package quire.broker.write;
+package quire.flow;
 
-import quire.flow.QuietDelay;
 import quire.model.Ticks;
 
 /**
