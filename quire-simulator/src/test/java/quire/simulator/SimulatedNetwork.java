@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,6 +83,7 @@ public final class SimulatedNetwork {
     private final long[] lastArrival;
     private final boolean[] deadLanes;
     private final boolean[] losesLarge;
+    private final long[] addedMicros;
     private final long[] blockedUntil;
     private final long[][] bytesPerSecond;
     private final RandomStream[] streams;
@@ -103,6 +105,7 @@ public final class SimulatedNetwork {
         this.lastArrival = new long[room * room * LANES];
         this.deadLanes = new boolean[room * room * LANES];
         this.losesLarge = new boolean[room];
+        this.addedMicros = new long[room * room * LANES];
         this.blockedUntil = new long[room * room * LANES];
         this.bytesPerSecond = new long[room][room];
         this.streams = new RandomStream[room * room * LANES];
@@ -134,6 +137,12 @@ public final class SimulatedNetwork {
         world.note(() -> "FAULT " + from + "'s " + lane + " lane to " + to + " is dead");
         deadLanes[link(from.id(), to.id(), lane)] = from != to;
         return () -> deadLanes[link(from.id(), to.id(), lane)] = false;
+    }
+
+    /** All that is sent on one connection takes so much longer, however little that is. */
+    public void delayLane(SimulatedNode from, SimulatedNode to, Message.Lane lane, Duration delay) {
+        world.note(() -> "FAULT " + from + "'s " + lane + " lane to " + to + " takes " + delay.toMillis() + " ms more");
+        addedMicros[link(from.id(), to.id(), lane)] = World.micros(delay);
     }
 
     /** Unlike a {@link #cut}, this leaves the quorum's port alone. Returns what mends it. */
@@ -248,6 +257,7 @@ public final class SimulatedNetwork {
         Arrays.stream(cut).forEach(row -> Arrays.fill(row, false));
         Arrays.fill(deadLanes, false);
         Arrays.fill(losesLarge, false);
+        Arrays.fill(addedMicros, 0);
         holds.clear();
         setWeather(0, 0, 0);
     }
@@ -298,7 +308,7 @@ public final class SimulatedNetwork {
             world.after(random.between(latency, 3 * World.SECOND), arrival);
             return;
         }
-        long delay = from == to ? 1 : random.nextLong(latency / 2, latency);
+        long delay = from == to ? 1 : random.nextLong(latency / 2, latency) + addedMicros[link];
         lastArrival[link] = Math.max(lastArrival[link], world.now() + delay);
         if (from != to && bytesPerSecond[from][to] > 0) {
             lastArrival[link] += bytes.length * World.SECOND / bytesPerSecond[from][to];
