@@ -36,4 +36,4 @@ And seed 620 deleted records after their journal's backup, and then moved the pa
 ## What isn't proved
 
 A manifest lists removals by topic, and a partition that was never written has no piece. So a partition could vanish unnamed if it was first written, moved, and cleaned or deleted, all between two manifests of its first journal that are left,
-its new journal's later manifests are lost, and the first journal holds another partition of that topic, or [has just dropped one](../bugs/bucket/an-expiry-was-blamed-on-an-unwritten-partition.md). So could the last piece of one that moved back to a journal which had held it before. No seed has shown it, but `UnwrittenPartitionsTest` does. Closing it would take a new field in the manifest.
+its new journal's later manifests are lost, and the first journal holds another partition of that topic, or [has just dropped one](../bugs/bucket/an-expiry-was-blamed-on-an-unwritten-partition.md). So could the last piece of one that moved back to a journal which had held it before. No seed has shown it, but `UnwrittenPartitionsTest` does. [A new field in the manifest](../bugs/bucket/a-partition-came-and-went-between-backups.md) has since closed it, from cluster version 4.

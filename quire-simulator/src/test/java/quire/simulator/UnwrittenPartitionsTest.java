@@ -10,7 +10,6 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No backup has a piece of a partition that was never written, nor of one that came and went between two backups. */
 class UnwrittenPartitionsTest extends RestoreStory {
@@ -60,7 +59,6 @@ class UnwrittenPartitionsTest extends RestoreStory {
     }
 
     @Test
-    @ExpectedToFail(value = "A backup lists removals by topic", withExceptions = AssertionError.class)
     void oneThatCameAndWentIsNamedThoughItsJournalHoldsAnotherOfTheTopic() {
         write(sibling);
         comeAndGo();
@@ -68,7 +66,33 @@ class UnwrittenPartitionsTest extends RestoreStory {
         assertThat(restoreAcceptingLosses().missing()).anyMatch(line -> line.startsWith("shop.events:"));
     }
 
+    @Test
+    void oneThatCameAndWentIsNamedThoughEveryNodeHasRestartedSince() {
+        write(sibling);
+        comeAndGo(() -> {
+            old.runFor(ofSeconds(2));
+            old.nodes().forEach(SimulatedNode::stopCleanly);
+            old.healAndSettle();
+        });
+
+        assertThat(restoreAcceptingLosses().missing()).anyMatch(line -> line.startsWith("shop.events:"));
+    }
+
+    @Test
+    void oneThatCameAndWentIsNotNamedOnceItsNewJournalHasABackup() {
+        write(sibling);
+        comeAndGo();
+        old.bucket().refuse(_ -> false);
+        writeFor(4 * PERIOD_MILLIS, sibling);
+
+        assertThat(restoreAcceptingLosses().missing()).isEmpty();
+    }
+
     private void comeAndGo() {
+        comeAndGo(() -> {});
+    }
+
+    private void comeAndGo(Runnable afterTheDrop) {
         old.runFor(ofMillis(2 * PERIOD_MILLIS));
         refuseBackupsOf(birthJournal);
         write(first);
@@ -77,6 +101,7 @@ class UnwrittenPartitionsTest extends RestoreStory {
         first.moveTo(otherJournal);
         deleteRecords(first, 1);
         old.runFor(ofSeconds(2));
+        afterTheDrop.run();
         refuseBackupsOf(otherJournal);
         old.runFor(ofMillis(3 * PERIOD_MILLIS));
     }

@@ -10,6 +10,8 @@ import quire.feature.retention.TrimMessage.LocateTrims;
 import quire.feature.retention.TrimMessage.PiecesFreed;
 import quire.feature.retention.TrimMessage.TrimLocation;
 import quire.feature.retention.TrimMessage.TrimQuery;
+import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.state.TierEntry;
 import quire.model.Network;
 import quire.model.OffsetRange;
 import quire.model.Outcome;
@@ -117,6 +119,7 @@ final class SealedPieceTrimmer {
             freed.add(listed);
         }
         if (!dropped.isEmpty()) {
+            tellBackupsOf(dropped, log);
             log.appendControl(new Payload.DeletePartitions(dropped));
         }
         // Even with no trims: its commit shows that this node still leads, so that a piece that is absent here is
@@ -126,6 +129,14 @@ final class SealedPieceTrimmer {
                 network.send(from, new PiecesFreed(request.asker(), freed));
             }
         });
+    }
+
+    private void tellBackupsOf(List<Long> dropped, ControlLog log) {
+        BucketService bucket = node.service(BucketService.class);
+        List<Long> written = dropped.stream().filter(id -> !PieceIds.isAnnex(id)).toList();
+        if (!written.isEmpty() && (bucket.isSet() || bucket.isMissing()) && node.cluster().versions().allows(4)) {
+            log.appendControl(new TierEntry.Dropping(written));
+        }
     }
 
     private @Nullable Partition held(long partitionId, int number) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.PieceKey;
+import quire.feature.tiering.state.DroppedPieces;
 import quire.feature.tiering.state.TierEntry;
 import quire.model.PieceIds;
 import quire.model.codec.ByteReader;
@@ -44,7 +45,8 @@ record Manifest(
         List<CopyObject> copies,
         List<Section> entries,
         @Since(2) long doubtMillis,
-        @Since(2) Removals removals) {
+        @Since(2) Removals removals,
+        @Since(4) DroppedPieces.Listed dropped) {
     /** @param extents all that it has, whether or not they are still wanted, unless it {@link #isExcerpt} */
     record CopyObject(long madeMillis, List<Extent> extents) {
         /** Empty if none of its extents is wanted. */
@@ -161,12 +163,12 @@ record Manifest(
     }
 
     Manifest withCopies(List<CopyObject> objects, long sequence) {
-        return new Manifest(completeMillis, sequence, tiers, recent, pieces, objects, entries, doubtMillis, removals);
+        return new Manifest(completeMillis, sequence, tiers, recent, pieces, objects, entries, doubtMillis, removals, dropped);
     }
 
     Manifest withPieces(List<SavedPiece> saved, long completeBeforeMillis) {
         return new Manifest(
-                completeBeforeMillis, nextSequence, tiers, recent, saved, copies, entries, doubtMillis, removals);
+                completeBeforeMillis, nextSequence, tiers, recent, saved, copies, entries, doubtMillis, removals, dropped);
     }
 
     static Map<PieceKey, SavedPiece> byKey(List<SavedPiece> pieces) {
@@ -184,7 +186,8 @@ record Manifest(
                 .structs(copies, CopyObject::write)
                 .structs(entries, Section::write)
                 .int64(doubtMillis)
-                .struct(removals, Removals::write);
+                .struct(removals, Removals::write)
+.struct(dropped, DroppedPieces.Listed::write);
     }
 
     static Manifest read(ByteReader in) {
@@ -197,6 +200,7 @@ record Manifest(
                 in.structs(CopyObject::read),
                 in.structs(Section::read),
                 in.int64(),
-                in.struct(Removals::read));
+                in.struct(Removals::read),
+in.struct(DroppedPieces.Listed::read));
     }
 }

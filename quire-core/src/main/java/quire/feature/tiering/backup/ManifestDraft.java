@@ -18,6 +18,7 @@ import quire.feature.tiering.backup.PieceListing.Listed;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.object.Span;
+import quire.feature.tiering.state.DroppedPieces;
 import quire.feature.tiering.state.TierEntry;
 import quire.feature.tiering.state.Tiers;
 import quire.model.OffsetRange;
@@ -80,7 +81,8 @@ final class ManifestDraft {
             List<List<Extent>> recent,
             List<Section> entries,
             long doubtMillis,
-            Removals removals) {
+            Removals removals,
+            DroppedPieces.Listed dropped) {
         /** For the engine thread, right after the listing's last step. */
         static Snapshot of(
                 JournalContext journal,
@@ -99,7 +101,8 @@ final class ManifestDraft {
                     tiers.map().recent(),
                     state.entriesForBackup(),
                     doubtMillis,
-                    removals);
+                    removals,
+                    tiers.dropped().forBackup());
         }
 
         /** The journal time of the oldest batch that the backup will lack, or {@code Long.MAX_VALUE}. */
@@ -140,7 +143,8 @@ final class ManifestDraft {
                 snapshot.doubtMillis,
                 snapshot.removals.equals(Removals.UNKNOWN)
                         ? Removals.UNKNOWN
-                        : new Removals(snapshot.removals.knownFromMillis(), List.copyOf(removals.values()), unsaved));
+                        : new Removals(snapshot.removals.knownFromMillis(), List.copyOf(removals.values()), unsaved),
+ snapshot.dropped);
     }
 
     private void add(Listed listed) {

@@ -55,6 +55,7 @@ final class RemovalSearch {
     private final SavedObjects objects;
     private final RestoredPartitions partitions;
     private final UnexplainedStarts unexplained;
+    private final VanishedPieces vanished;
     private final LongAccumulator firstBackupMillis = new LongAccumulator(Math::min, Long.MAX_VALUE);
 
     /** By topic number, the wall time of the latest removal that a manifest lists. */
@@ -73,9 +74,11 @@ final class RemovalSearch {
         this.objects = objects;
         this.partitions = partitions;
         this.unexplained = new UnexplainedStarts(partitions);
+        this.vanished = new VanishedPieces(topics, partitions);
     }
 
     void add(Found<Manifest> restored) {
+        vanished.add(restored);
         BackupName name = restored.name();
         Removals removals = restored.contents().removals();
         long originMillis = name.wallMillis() - name.steadyMillis();
@@ -128,6 +131,9 @@ final class RemovalSearch {
         Map<PieceKey, Consumer<Span>> doubts = new HashMap<>();
         for (SavedPiece saved : earlier.contents().pieces()) {
             long number = Topic.numberOf(saved.id());
+            if (isBaseline) {
+                vanished.onInBaseline(saved);
+            }
             if (!(topics.atFirst(number) instanceof Kept kept)
                     || kept.topic().name().equals(Topic.GROUPS)) {
                 continue;
@@ -142,7 +148,7 @@ final class RemovalSearch {
                 // An empty piece goes as soon as it has a successor, whose journal's backup may be older. A table is
                 // left out until its first copy is whole.
                 if (!saved.extent().isEmpty() || (!saved.piece().sealed() && !kept.compacts())) {
-                    note(number, topics.atLast(number) == null ? Cause.TOPIC_DELETED : Cause.RECORDS_DELETED);
+                    noteGone(number);
                 }
                 continue;
             }
@@ -206,6 +212,10 @@ final class RemovalSearch {
                                 && own.retainedBytes() + saved.piece().bytesInHistory() > after.bytes()));
     }
 
+    private void noteGone(long topicNumber) {
+        note(topicNumber, topics.atLast(topicNumber) == null ? Cause.TOPIC_DELETED : Cause.RECORDS_DELETED);
+    }
+
     private void note(long topicNumber, Cause cause) {
         found.merge(topicNumber, cause, BinaryOperator.minBy(Comparator.naturalOrder()));
     }
@@ -227,6 +237,10 @@ final class RemovalSearch {
                 note(number, Cause.TOPIC_DELETED);
             }
         });
+        vanished.topicNumbers(statedMillis, lastBackupMillis).forEach(this::noteGone);
+        if (!vanished.areAllListedSince(statedMillis)) {
+            onManifestsMissing();
+        }
         long spanMillis = lastBackupMillis - firstBackupMillis.get();
         topics.all()
                 .filter(topic -> !topic.name().equals(Topic.GROUPS)

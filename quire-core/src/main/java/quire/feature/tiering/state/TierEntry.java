@@ -195,6 +195,15 @@ public sealed interface TierEntry extends FeaturePayload {
         }
     }
 
+    /** The next entry drops these sealed pieces. See {@link DroppedPieces}. */
+    @Since(4)
+    record Dropping(List<Long> pieceIds) implements TierEntry {
+        @Override
+        public int fieldBytes() {
+            return 4 + 8 * pieceIds.size();
+        }
+    }
+
     Kinds<FeaturePayload> KINDS = new Kinds<FeaturePayload>("journal entry")
             .add(96, Tiered.class, Tiered::write, Tiered::read)
             .add(97, MapChanged.class, MapChanged::write, MapChanged::read)
@@ -221,5 +230,10 @@ public sealed interface TierEntry extends FeaturePayload {
                     107,
                     Proven.class,
                     (m, out) -> out.struct(m.object(), ObjectName::write),
-                    in -> new Proven(in.struct(ObjectName::read)));
+                    in -> new Proven(in.struct(ObjectName::read)))
+            .add(
+                    108,
+                    Dropping.class,
+                    (m, out) -> out.list(m.pieceIds(), (id, o) -> o.int64(id)),
+                    in -> new Dropping(in.list(ByteReader::int64)));
 }

@@ -6,6 +6,7 @@ import java.util.function.LongConsumer;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.object.Span;
+import quire.model.PieceIds;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 import quire.model.codec.Since;
@@ -34,11 +35,12 @@ import quire.spi.StateMachineType;
  * live bytes    (8), whether or not the rest has changed
  * rebuilt at    (8), likewise
  * proofs        a Proofs, if the rest has changed
+ * dropped       the DroppedPieces
  * </pre>
  */
 public final class Tiers implements JournalStateMachine {
     public static final StateMachineType<Tiers> TYPE = new StateMachineType<>(
-            6, TierEntry.KINDS, List.of(TieredEnd.class, Retirements.class, Proofs.class), Tiers::new);
+            6, TierEntry.KINDS, List.of(TieredEnd.class, Retirements.class, Proofs.class, DroppedPieces.Dropped.class), Tiers::new);
 
     /**
      * Where a piece's batches in the bucket end.
@@ -63,6 +65,7 @@ public final class Tiers implements JournalStateMachine {
 
     private final JournalView journal;
     private final SparseRows<TieredEnd> pieces = new SparseRows<>(TieredEnd::write, TieredEnd::read);
+    private final DroppedPieces dropped = new DroppedPieces();
     private volatile TierMap map = TierMap.EMPTY;
     private Retirements retirements = Retirements.NONE;
     private PassMarks marks = PassMarks.NONE;
@@ -102,6 +105,10 @@ public final class Tiers implements JournalStateMachine {
 
     public Proofs proofs() {
         return proofs;
+    }
+
+    public DroppedPieces dropped() {
+        return dropped;
     }
 
     /** The eviction of all the piece's batches in the bucket, up to the first in an unproven object. */
@@ -168,6 +175,7 @@ public final class Tiers implements JournalStateMachine {
             return;
         }
         isChanged = true;
+        dropped.forgetOld(entry.timeMillis());
         switch (payload) {
             case TierEntry.Tiered tiered -> add(tiered, entry.epoch());
             case TierEntry.Proven(var object) -> proofs = proofs.without(List.of(object));
@@ -177,6 +185,14 @@ public final class Tiers implements JournalStateMachine {
             case TierEntry.RestoredExtents some -> restore(some);
             case TierEntry.Restored rest -> restore(rest);
             case TierEntry.Evicting(var spans) -> spans.forEach(each -> noteEvicted(each.pieceId(), each.span()));
+            case TierEntry.Dropping(var ids) -> ids.forEach(id -> noteDropped(id, entry.timeMillis()));
+        }
+    }
+
+    private void noteDropped(long pieceId, long nowMillis) {
+        if (journal.partition(pieceId) instanceof PieceView piece && piece.bytesEver() > 0) {
+            dropped.add(new DroppedPieces.Dropped(
+                    PieceIds.partitionOf(pieceId), piece.piece().number(), piece.nextOffset(), nowMillis));
         }
     }
 
@@ -345,6 +361,7 @@ public final class Tiers implements JournalStateMachine {
         if (writesAll) {
             out.struct(proofs, Proofs::write);
         }
+        dropped.write(out, scope);
         isChanged &= scope == Scope.WHOLE;
     }
 
@@ -365,5 +382,6 @@ public final class Tiers implements JournalStateMachine {
         if (hasAll) {
             proofs = in.struct(Proofs::read);
         }
+        dropped.read(in);
     }
 }

@@ -2,6 +2,7 @@ package quire.feature.tiering.backup;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import quire.feature.tiering.state.DroppedPieces;
 import java.util.Map;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
@@ -47,6 +48,7 @@ public final class FirstVersionBackups {
                 saved.copies(),
                 saved.entries(),
                 0,
-                Removals.UNKNOWN);
+                Removals.UNKNOWN,
+DroppedPieces.Listed.NONE);
     }
 }
