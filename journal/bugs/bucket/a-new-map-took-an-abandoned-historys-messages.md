@@ -20,5 +20,22 @@ If its extent goes further, the batches before that point are copied into a new 
 
 **Cost.** One download and one small object for each partition concerned, once.
 
-**What stays.** Nothing records where the histories parted. If the bucket also loses an object of the new history, and the map, the other's messages can stand in for it. A test that is expected to fail shows that.
-By the code, a loss that is accepted later also hides the difference, since all earlier epochs then count alike. The pages now ask for `--restored`, after which no offset is used again.
+## Where the histories parted
+
+That fix still guessed that whatever this history's objects left open was shared. If the bucket had also lost an object of the new history, the other's messages stood in for it. And after a later accepted loss all earlier epochs counted alike,
+so the other's objects could displace sound ones with nothing lost but a run.
+
+Each object now begins with the numbers and random ids of its log's last 256 epochs (`Ancestry`). The last that both logs have is the last that they share, and a batch's stamp tells its epoch. A later batch is never used for a piece that this history has written since,
+neither in a new map nor to mend a damaged object.
+
+| other option | verdict |
+|---|---|
+| Compare the sizes before the gap's end | Messages of one size pass |
+| Have each leader list the folder, and record when it first sees another history | A listing may leave objects out. It also costs a request at each change of leader, and an entry |
+| Erase the other history's objects | Nobody asked for that, and `--as-of` still restores from them |
+
+**Tests.** `AbandonedExtentsTest.theOtherHistoryDoesNotStandIn…` and `onlyItsSharedMessagesAreTaken…`.
+
+**Cost.** Up to 3 KiB in each object, in a frame that 0.4.0 passes over, and one more request for each object of another history when a map is made anew.
+
+**What stays.** Objects of 0.4.0 have no ancestry, and are judged as before. By the code, so are a predecessor's objects in a restored cluster, whose log has none of their epochs. The pages still ask for `--restored`, after which no offset is used again.

@@ -2,6 +2,8 @@ package quire.partition;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 
@@ -42,6 +44,12 @@ final class EpochStarts {
                 .mapToLong(Start::id)
                 .findFirst()
                 .orElse(0);
+    }
+
+    NavigableMap<Integer, Long> latestIds(int count) {
+        var ids = new TreeMap<Integer, Long>();
+        starts.reversed().stream().limit(count).forEach(start -> ids.put(start.epoch(), start.id()));
+        return ids;
     }
 
     void writeAll(ByteWriter out) {

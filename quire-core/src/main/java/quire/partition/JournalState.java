@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +107,11 @@ public final class JournalState implements JournalView {
     /** See {@link Payload.EpochStart}. It is 0 unless an entry of that epoch has been applied. */
     public long epochId(int of) {
         return epochStarts.idOf(of);
+    }
+
+    /** The same for so many of the latest epochs, by their numbers. */
+    public NavigableMap<Integer, Long> latestEpochIds(int count) {
+        return epochStarts.latestIds(count);
     }
 
     /** The position after that epoch's last entry. It is 0 unless an entry of a later epoch has been applied. */

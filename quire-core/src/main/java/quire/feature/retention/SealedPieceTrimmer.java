@@ -133,8 +133,11 @@ final class SealedPieceTrimmer {
 
     private void tellBackupsOf(List<Long> dropped, ControlLog log) {
         BucketService bucket = node.service(BucketService.class);
-        List<Long> written = dropped.stream().filter(id -> !PieceIds.isAnnex(id)).toList();
-        if (!written.isEmpty() && (bucket.isSet() || bucket.isMissing()) && node.cluster().versions().allows(4)) {
+        List<Long> written =
+                dropped.stream().filter(id -> !PieceIds.isAnnex(id)).toList();
+        if (!written.isEmpty()
+                && (bucket.isSet() || bucket.isMissing())
+                && node.cluster().versions().allows(4)) {
             log.appendControl(new TierEntry.Dropping(written));
         }
     }

@@ -163,12 +163,22 @@ record Manifest(
     }
 
     Manifest withCopies(List<CopyObject> objects, long sequence) {
-        return new Manifest(completeMillis, sequence, tiers, recent, pieces, objects, entries, doubtMillis, removals, dropped);
+        return new Manifest(
+                completeMillis, sequence, tiers, recent, pieces, objects, entries, doubtMillis, removals, dropped);
     }
 
     Manifest withPieces(List<SavedPiece> saved, long completeBeforeMillis) {
         return new Manifest(
-                completeBeforeMillis, nextSequence, tiers, recent, saved, copies, entries, doubtMillis, removals, dropped);
+                completeBeforeMillis,
+                nextSequence,
+                tiers,
+                recent,
+                saved,
+                copies,
+                entries,
+                doubtMillis,
+                removals,
+                dropped);
     }
 
     static Map<PieceKey, SavedPiece> byKey(List<SavedPiece> pieces) {
@@ -187,7 +197,7 @@ record Manifest(
                 .structs(entries, Section::write)
                 .int64(doubtMillis)
                 .struct(removals, Removals::write)
-.struct(dropped, DroppedPieces.Listed::write);
+                .struct(dropped, DroppedPieces.Listed::write);
     }
 
     static Manifest read(ByteReader in) {
@@ -201,6 +211,6 @@ record Manifest(
                 in.structs(Section::read),
                 in.int64(),
                 in.struct(Removals::read),
-in.struct(DroppedPieces.Listed::read));
+                in.struct(DroppedPieces.Listed::read));
     }
 }

@@ -144,7 +144,7 @@ final class ManifestDraft {
                 snapshot.removals.equals(Removals.UNKNOWN)
                         ? Removals.UNKNOWN
                         : new Removals(snapshot.removals.knownFromMillis(), List.copyOf(removals.values()), unsaved),
- snapshot.dropped);
+                snapshot.dropped);
     }
 
     private void add(Listed listed) {

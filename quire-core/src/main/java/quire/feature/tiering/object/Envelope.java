@@ -94,7 +94,15 @@ public final class Envelope {
         this.buffers = buffers;
         this.frameChecksum = Place.startChecksum(name, 0);
         this.frameSeed = (int) frameChecksum.getValue();
-        add(US_ASCII.encode("Quire " + name + "\n"));
+        add(header(name));
+    }
+
+    private static ByteBuffer header(ObjectName name) {
+        return US_ASCII.encode("Quire " + name + "\n");
+    }
+
+    static int headerBytes(ObjectName name) {
+        return header(name).remaining() + Place.CHECKSUM_BYTES;
     }
 
     public int sizeBytes() {

@@ -49,6 +49,12 @@ public final class ObjectWriter {
         this.blockBytes = blockBytes;
     }
 
+    /** Before the first batch. */
+    public ObjectWriter descendingFrom(Ancestry ancestry) {
+        envelope.add(ancestry.encode());
+        return this;
+    }
+
     public long sizeBytes() {
         return envelope.sizeBytes();
     }

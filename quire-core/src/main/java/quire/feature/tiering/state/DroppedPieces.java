@@ -60,7 +60,8 @@ public final class DroppedPieces {
     }
 
     void forgetOld(long nowMillis) {
-        while (rows.get(end - rows.size()) instanceof Dropped oldest && oldest.droppedMillis < nowMillis - KEPT_MILLIS) {
+        while (rows.get(end - rows.size()) instanceof Dropped oldest
+                && oldest.droppedMillis < nowMillis - KEPT_MILLIS) {
             forgottenMillis = oldest.droppedMillis;
             rows.remove(end - rows.size());
         }

@@ -40,7 +40,10 @@ import quire.spi.StateMachineType;
  */
 public final class Tiers implements JournalStateMachine {
     public static final StateMachineType<Tiers> TYPE = new StateMachineType<>(
-            6, TierEntry.KINDS, List.of(TieredEnd.class, Retirements.class, Proofs.class, DroppedPieces.Dropped.class), Tiers::new);
+            6,
+            TierEntry.KINDS,
+            List.of(TieredEnd.class, Retirements.class, Proofs.class, DroppedPieces.Dropped.class),
+            Tiers::new);
 
     /**
      * Where a piece's batches in the bucket end.

@@ -203,7 +203,7 @@ final class ExtentCopier {
 
     private ObjectWriter writer() {
         if (writer == null) {
-            writer = new ObjectWriter(term.newName(), term.bucket);
+            writer = term.writerOf(term.newName());
         }
         return writer;
     }

@@ -14,7 +14,9 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import quire.feature.tiering.bucket.BucketService;
+import quire.feature.tiering.object.Ancestry;
 import quire.feature.tiering.object.ObjectName;
+import quire.feature.tiering.object.ObjectWriter;
 import quire.feature.tiering.state.TierEntry;
 import quire.feature.tiering.state.Tiers;
 import quire.flow.Work;
@@ -47,6 +49,7 @@ final class LeaderTerm {
     final JournalState state;
 
     private final long epochId;
+    private final Ancestry ancestry;
     private final ArrayDeque<Unsent> unsent = new ArrayDeque<>();
     private final ArrayDeque<Sent> sent = new ArrayDeque<>();
     private final List<CompletableFuture<Void>> pauses = new ArrayList<>();
@@ -67,6 +70,7 @@ final class LeaderTerm {
         this.epoch = state.epoch();
         this.sinceMillis = journal.nowMillis();
         this.epochId = state.epochId(epoch);
+        this.ancestry = new Ancestry(state.latestEpochIds(Ancestry.MAX_EPOCHS));
     }
 
     /**
@@ -101,6 +105,11 @@ final class LeaderTerm {
     /** Any thread may ask. */
     ObjectName newName() {
         return new ObjectName(clusterId(), journal.id(), epoch, epochId, service.nextSequence());
+    }
+
+    /** Any thread may ask. */
+    ObjectWriter writerOf(ObjectName name) {
+        return new ObjectWriter(name, bucket).descendingFrom(ancestry);
     }
 
     /** Names an object that may be committed after a pass over the map has begun, and that the pass must therefore leave alone. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -162,7 +163,7 @@ final class MapRebuild {
                 objects,
                 DIRECTORIES_AT_ONCE,
                 term.bucket.worker(),
-                object -> object.directory(term).thenAccept(extents -> onFound(object, extents)));
+                object -> abandoned.directoryOf(object).thenAccept(extents -> onFound(object, extents)));
     }
 
     /**
@@ -216,6 +217,8 @@ final class MapRebuild {
                 link(sound.stream().filter(extent -> !abandoned.contains(extent)), start, localStart),
                 start,
                 localStart);
+        Predicate<Extent> isUsable = extent -> !abandoned.contains(extent)
+                || (extent.span().endOffset() <= ownFrom && !abandoned.hasOtherMessages(extent));
         sound.stream()
                 .filter(extent -> abandoned.contains(extent)
                         && Math.max(start, extent.span().baseOffset()) < ownFrom
@@ -223,12 +226,7 @@ final class MapRebuild {
                 .map(extent -> new AbandonedExtents.Start(extent, ownFrom))
                 .filter(each -> !abandoned.hasTried(each))
                 .forEach(startsToCopy::add);
-        List<Extent> chain = link(
-                sound.stream()
-                        .filter(extent ->
-                                !abandoned.contains(extent) || extent.span().endOffset() <= ownFrom),
-                start,
-                localStart);
+        List<Extent> chain = link(sound.stream().filter(isUsable), start, localStart);
         unfoundOffsets += chainedFrom(chain, start, localStart) - start;
         if (!chain.isEmpty()) {
             chains.put(PieceKey.of(piece), chain);

@@ -34,6 +34,7 @@ final class Orphans {
     private final LeaderTerm term;
     private final MapEdit edit;
     private final Proofs proofs;
+    private final AbandonedExtents abandoned;
 
     /** The orphans' extents, by the map's damaged extent with which they share offsets. */
     private final Map<Extent, List<Extent>> spares = new LinkedHashMap<>();
@@ -43,6 +44,7 @@ final class Orphans {
         this.term = term;
         this.edit = edit;
         this.proofs = term.tiers().proofs();
+        this.abandoned = new AbandonedExtents(term);
     }
 
     /** @param live the map's objects that have retained messages */
@@ -66,8 +68,9 @@ final class Orphans {
                         some,
                         AT_ONCE,
                         term.bucket.worker(),
-                        orphan -> unlessRefused(
-                                orphan.directory(term).thenAccept(extents -> directories.put(orphan.name(), extents))))
+                        orphan -> unlessRefused(abandoned
+                                .directoryOf(orphan)
+                                .thenAccept(extents -> directories.put(orphan.name(), extents))))
                 .thenComposeAsync(
                         _ -> {
                             List<ObjectName> read = some.stream()
@@ -138,7 +141,8 @@ final class Orphans {
     List<Extent> sparesOf(Extent listed, long offset) {
         return spares.getOrDefault(listed, List.of()).stream()
                 .filter(spare -> spare.span().baseOffset() <= offset
-                        && offset < spare.span().endOffset())
+                        && offset < spare.span().endOffset()
+                        && !abandoned.hasOtherMessages(spare))
                 .toList();
     }
 }

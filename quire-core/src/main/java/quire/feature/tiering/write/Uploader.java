@@ -127,7 +127,7 @@ final class Uploader {
     }
 
     private CompletableFuture<List<Extent>> fillAndStore(Upload upload) {
-        var writer = new ObjectWriter(upload.name, term.bucket);
+        var writer = term.writerOf(upload.name);
         return fill(upload, writer)
                 .thenCompose(written -> store(upload, written))
                 .whenComplete((_, _) -> writer.release());

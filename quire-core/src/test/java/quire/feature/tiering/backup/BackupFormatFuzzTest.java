@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import quire.feature.tiering.state.DroppedPieces;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -20,6 +19,7 @@ import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.PieceKey;
 import quire.feature.tiering.object.Place;
 import quire.feature.tiering.object.Span;
+import quire.feature.tiering.state.DroppedPieces;
 import quire.feature.tiering.state.PassMarks;
 import quire.feature.tiering.state.Run;
 import quire.feature.tiering.state.TierEntry;
@@ -92,7 +92,7 @@ public class BackupFormatFuzzTest {
                 List.of(entry),
                 3,
                 new Removals(1, List.of(new Removals.Removal(1, 8, false, 70)), List.of(new Removals.Unsaved(1, 70))),
-new DroppedPieces.Listed(2, List.of(new DroppedPieces.Dropped(1, 0, 9, 7))));
+                new DroppedPieces.Listed(2, List.of(new DroppedPieces.Dropped(1, 0, 9, 7))));
         var catalog = new SavedCatalog(
                 List.of(new JournalRow(
                         0, 1, 3, 0, List.of(0), List.of(new Member(0, 4, 1)), JournalRow.NOBODY, 0, JournalKind.QUIET)),

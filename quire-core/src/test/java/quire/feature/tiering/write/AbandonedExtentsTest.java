@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.feature.tiering.object.Ancestry;
 import quire.feature.tiering.object.Extent;
 import quire.feature.tiering.object.ObjectName;
 import quire.feature.tiering.object.ObjectWriter;
@@ -20,6 +21,11 @@ class AbandonedExtentsTest {
     private final LoneLeader other = new LoneLeader(64 << 10, JournalKind.HOT);
     private final long piece = leader.createTopic(1, ofDays(7)).partitionId(0);
 
+    AbandonedExtentsTest() {
+        other.createTopic(1, ofDays(7));
+    }
+
+    /** As release 0.4.0 stores objects, with nothing that shows where the histories parted. */
     private void goBackAfterTheOtherHistoryHasMerged(int shared, int abandoned) {
         for (int i = 0; i < shared; i++) {
             leader.write(piece, 500);
@@ -70,13 +76,70 @@ class AbandonedExtentsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Nothing records where the two histories parted", withExceptions = AssertionError.class)
-    void theOtherHistoryDoesNotStandInForAnObjectThatTheBucketHasLostSince() {
+    @ExpectedToFail(
+            value = "Objects of 0.4.0 don't show where the two histories parted",
+            withExceptions = AssertionError.class)
+    void anOlderReleasesObjectDoesNotStandInForOneThatTheBucketHasLostSince() {
         goBackAfterTheOtherHistoryHasMerged(5, 4);
         writeAndEvict(2);
 
         loseTheMapAnd(leader.extentsOf(piece).getLast());
 
         assertThat(leader.extentsOf(piece)).noneMatch(extent -> extent.span().endOffset() > 5);
+    }
+
+    /** Both go on in epoch 2, with messages of the same size. The other stores its own as it goes, and also merges all into one object. */
+    private void partAfterFiveMessages() {
+        for (int i = 0; i < 5; i++) {
+            leader.write(piece, 100);
+            other.write(piece, 100);
+        }
+        leader.runFor(ofHours(2));
+        other.runFor(ofHours(2));
+        leader.beginEpoch(20);
+        other.beginEpoch(99);
+        for (int i = 0; i < 4; i++) {
+            other.write(piece, 100);
+            other.runFor(ofHours(i % 2));
+        }
+        other.bucket.objects().forEach((key, bytes) -> {
+            if (ObjectName.parse(key).filter(name -> name.epochId() == 99).isPresent()) {
+                leader.bucket.objects().put(key, bytes);
+            }
+        });
+        var merged = new ObjectWriter(new ObjectName(1, 0, 2, 99, 1000), 1 << 10)
+                .descendingFrom(new Ancestry(other.state.latestEpochIds(Ancestry.MAX_EPOCHS)));
+        other.batchesOf(piece)
+                .forEach(batch -> merged.add(leader.extentsOf(piece).getFirst().piece(), batch));
+        var _ = merged.finish().store(leader.service.bucket);
+    }
+
+    @Test
+    void theOtherHistoryDoesNotStandInForAnObjectThatTheBucketHasLostSince() {
+        partAfterFiveMessages();
+        long bystander = leader.createTopic(1, ofDays(7)).partitionId(0);
+        leader.write(bystander, 100);
+        leader.runFor(ofHours(2));
+        writeAndEvict(2);
+
+        loseTheMapAnd(leader.extentsOf(piece).getLast());
+
+        assertThat(leader.extentsOf(piece)).noneMatch(extent -> extent.span().endOffset() > 5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "2, false", "2, true", "4, true"})
+    void onlyItsSharedMessagesAreTakenEvenAfterALaterLoss(int evictedSince, boolean isLossAccepted) {
+        partAfterFiveMessages();
+        writeAndEvict(evictedSince);
+        if (isLossAccepted) {
+            leader.acceptLoss(30);
+        }
+
+        loseTheMapAnd(leader.extentsOf(piece).getFirst());
+
+        leader.assertAllIsInTheBucket(piece);
+        assertThat(leader.extentsOf(piece))
+                .noneMatch(extent -> extent.place().object().epochId() == 99);
     }
 }

@@ -80,11 +80,15 @@ final class LoneLeader {
     private final JournalTiering tiering;
     private final ControlLog log;
     private final Map<String, Long> batchBytesByObject = new HashMap<>();
+    private final JournalKind kind;
+    private int epoch = EPOCH;
+    private int lossEpoch;
     private int callsUnderWay;
     private long appended;
     private long nowMillis = 1;
 
     LoneLeader(int objectBytes, JournalKind kind) {
+        this.kind = kind;
         bucket = new SimulatedBucket(new SplittableRandom(1), this::carry);
         change(new Change.Founded(1));
         change(new Change.FinaliseVersion(Build.THIS.newest()));
@@ -103,8 +107,6 @@ final class LoneLeader {
                 tasks::add,
                 AmpleBudget.create());
         var barrier = new ReadBarrier(0, cluster, tasks::add, () -> completedFuture(true), () -> true);
-        var row = new JournalRow(
-                0, 1, EPOCH, 0, List.of(0), List.of(new Member(0, EPOCH_ID, 1)), JournalRow.NOBODY, 0, kind);
         ReplicaView replica = standIn(
                 ReplicaView.class,
                 Map.of(
@@ -144,10 +146,29 @@ final class LoneLeader {
                 service,
                 standIn(
                         JournalContext.class,
-                        Map.of("id", _ -> 0, "row", _ -> row, "replica", _ -> replica, "nowMillis", _ -> nowMillis)));
+                        Map.of("id", _ -> 0, "row", _ -> row(), "replica", _ -> replica, "nowMillis", _ -> nowMillis)));
         connection.tick();
         commit(new Payload.EpochStart(EPOCH_ID));
         tiering.tick(log);
+    }
+
+    private JournalRow row() {
+        return new JournalRow(
+                0, 1, epoch, 0, List.of(0), List.of(new Member(0, EPOCH_ID, 1)), JournalRow.NOBODY, lossEpoch, kind);
+    }
+
+    void beginEpoch(long id) {
+        tiering.onLeadershipEnded();
+        settle();
+        epoch++;
+        commit(new Payload.EpochStart(id));
+        tiering.tick(log);
+    }
+
+    /** One that costs nothing. */
+    void acceptLoss(long epochId) {
+        lossEpoch = epoch + 1;
+        beginEpoch(epochId);
     }
 
     private void carry(Runnable call) {
@@ -192,7 +213,7 @@ final class LoneLeader {
 
     /** It is applied after the tasks that are waiting. */
     CompletableFuture<Outcome> append(Payload payload) {
-        var entry = new Entry(appended++, EPOCH, nowMillis, payload);
+        var entry = new Entry(appended++, epoch, nowMillis, payload);
         tasks.add(() -> {
             if (commits) {
                 state.apply(entry);
@@ -221,7 +242,7 @@ final class LoneLeader {
 
     void write(long pieceId, int bodyBytes) {
         BatchBytes batch = BatchBytes.around(new byte[bodyBytes], 1, nowMillis);
-        batch.stamp(state.nextOffset(pieceId), EPOCH);
+        batch.stamp(state.nextOffset(pieceId), epoch);
         batches.computeIfAbsent(pieceId, _ -> new ArrayList<>())
                 .add(new CommittedBatch(pieceId, nowMillis, bytesEver(pieceId), batch));
         commit(new Payload.Batch(pieceId, batch));

@@ -2,8 +2,8 @@ package quire.feature.tiering.backup;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import quire.feature.tiering.state.DroppedPieces;
 import java.util.Map;
+import quire.feature.tiering.state.DroppedPieces;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 
@@ -49,6 +49,6 @@ public final class FirstVersionBackups {
                 saved.entries(),
                 0,
                 Removals.UNKNOWN,
-DroppedPieces.Listed.NONE);
+                DroppedPieces.Listed.NONE);
     }
 }
