@@ -49,7 +49,7 @@ public final class Controller implements Quorum.Listener {
     private static final int LARGEST_SNAPSHOT_BYTES = MessageCodec.MAX_BYTES / 8 * 7;
 
     /** All nodes may start at once, and each part is on the heap several times while it is sent. */
-    private static final int CATALOG_PART_BYTES = 4 << 20;
+    private static final int FIRST_PART_BYTES = 4 << 20;
 
     private final ControllerConfig config;
     private final Quorum quorum;
@@ -67,6 +67,8 @@ public final class Controller implements Quorum.Listener {
 
     /** The nodes for which the catalog is being encoded. They ask again if it takes a second. */
     private final Set<Integer> awaitingCatalog = new HashSet<>();
+
+    private final CatalogParts parts = new CatalogParts(FIRST_PART_BYTES, LARGEST_SNAPSHOT_BYTES);
 
     private long tick;
     private volatile String haltedFor = "";
@@ -129,7 +131,7 @@ public final class Controller implements Quorum.Listener {
             return;
         }
         if (message instanceof FirstPull(var digests)) {
-            sendOutset(from.node(), digests);
+            sendOutset(from, digests);
             return;
         }
         if (message instanceof Hello hello) {
@@ -222,11 +224,11 @@ public final class Controller implements Quorum.Listener {
         }
     }
 
-    private void sendOutset(int node, List<byte[]> digests) {
-        if (awaitingCatalog.add(node)) {
+    private void sendOutset(Member to, List<byte[]> digests) {
+        if (awaitingCatalog.add(to.node())) {
             byte[] outline = state.outline();
             CatalogImage image = images.image();
-            sendOnceEncoded(node, () -> new Outset(outline, image.beyond(digests, CATALOG_PART_BYTES)));
+            sendOnceEncoded(to.node(), () -> new Outset(outline, parts.next(to, image, digests)));
         }
     }
 
