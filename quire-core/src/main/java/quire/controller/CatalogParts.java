@@ -1,11 +1,11 @@
 package quire.controller;
 
-import quire.model.metadata.Member;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import quire.model.metadata.CatalogImage;
+import quire.model.metadata.Member;
 
 /**
  * Cuts the catalog into parts for nodes that are starting. A node can start only from a part that completes the latest image, so its parts

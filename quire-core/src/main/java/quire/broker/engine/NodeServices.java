@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class NodeServices implements Inbox, ClusterState.Observer {
     private final List<NodeService> all = new ArrayList<>();
     private final List<Subscription<?>> subscriptions = new ArrayList<>();
     private final Map<Class<?>, Subscription<?>[]> byKind = new IdentityHashMap<>();
+    private final Map<Class<?>, NodeService> byType = new ConcurrentHashMap<>();
     private final Queue<Runnable> restOfTick = new ArrayDeque<>();
 
     /** Only while the node is being put together. */
@@ -58,9 +60,12 @@ final class NodeServices implements Inbox, ClusterState.Observer {
 
     /** Any thread may call it. */
     <S extends NodeService> S get(Class<S> type) {
+        return type.cast(byType.computeIfAbsent(type, this::find));
+    }
+
+    private NodeService find(Class<?> type) {
         return all.stream()
                 .filter(type::isInstance)
-                .map(type::cast)
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("no feature has started a " + type.getSimpleName()));
     }

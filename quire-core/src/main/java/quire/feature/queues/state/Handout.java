@@ -1,6 +1,7 @@
 package quire.feature.queues.state;
 
 import java.util.List;
+import java.util.function.LongPredicate;
 import quire.model.codec.ByteReader;
 import quire.model.codec.ByteWriter;
 
@@ -35,6 +36,15 @@ public record Handout(int node, long id, long oldestOpenId, List<Item> messages)
 
     public Handout ended() {
         return new Handout(node, id, oldestOpenId, List.of());
+    }
+
+    boolean hasMessageAt(LongPredicate isSuchOffset) {
+        for (Item item : messages) {
+            if (isSuchOffset.test(item.offset())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     int weight() {

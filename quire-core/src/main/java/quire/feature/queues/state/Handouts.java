@@ -28,13 +28,20 @@ public final class Handouts {
 
     /** Those that have any message at such an offset. */
     void keepOnlyWith(LongPredicate isUnfinished) {
-        removeIf(each -> each.messages().stream().noneMatch(item -> isUnfinished.test(item.offset())));
+        removeIf(each -> !each.hasMessageAt(isUnfinished));
     }
 
     private void removeIf(Predicate<Handout> isOver) {
-        if (all.removeIf(isOver)) {
-            weight = all.stream().mapToInt(Handout::weight).sum();
+        int kept = 0;
+        for (int at = 0; at < all.size(); at++) {
+            Handout each = all.get(at);
+            if (isOver.test(each)) {
+                weight -= each.weight();
+            } else {
+                all.set(kept++, each);
+            }
         }
+        all.subList(kept, all.size()).clear();
         if (all.isEmpty()) {
             all.trimToSize();
         }
