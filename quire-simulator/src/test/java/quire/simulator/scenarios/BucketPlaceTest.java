@@ -166,6 +166,29 @@ class BucketPlaceTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void aReplicaThatIsLostOrWentDownWithoutTheBucketHoldsUpNoEviction(boolean isLost) {
+        SimulatedCluster cluster = start(4);
+        SimulatedPartition orders = cluster.createPartition("shop.orders");
+        SimulatedNode gone = orders.followers().getFirst();
+        if (!isLost) {
+            restartWithoutBucket(gone);
+            cluster.runFor(ofSeconds(10));
+        }
+        gone.kill();
+        cluster.runFor(ofSeconds(10));
+        if (isLost) {
+            gone.declareLost();
+        }
+        cluster.runFor(ofSeconds(10));
+
+        orders.fill(20);
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(localStartOf(cluster, orders)).isEqualTo(20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void aNodeWithoutTheClustersPlaceLeadsNothing(boolean hasAnother) {
         SimulatedCluster cluster = start(4);
         SimulatedPartition orders = cluster.createPartition("shop.orders");

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import quire.model.metadata.NodeInfo;
+import quire.model.metadata.Topology;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -126,9 +128,13 @@ final class Evictor {
         }
     }
 
-    /** Any of them may have to lead. */
+    /** Any of them may have to lead. One that is down may never return, and its settings then are unknown anyway. */
     private boolean canEveryReplicaReadTheBucket() {
-        return term.bucket.mayWrite() && term.journal.row().replicas().stream().allMatch(term.bucket::isSharedBy);
+        Topology topology = term.service.node.cluster().topology();
+        int self = term.journal.row().leader();
+        return term.bucket.mayWrite() && term.journal.row().replicas().stream()
+            .filter(id -> id == self || (topology.node(id) instanceof NodeInfo replica && replica.isRunning()))
+            .allMatch(term.bucket::isSharedBy);
     }
 
     private long keptMillis(long now) {
