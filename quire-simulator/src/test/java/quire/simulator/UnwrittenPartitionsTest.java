@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import quire.model.metadata.AdminCommand;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +48,16 @@ class UnwrittenPartitionsTest extends RestoreStory {
                 () -> old.bucketWatch().stateAt(sibling.leader(), birthJournal).partition(first.id()) == null,
                 ofSeconds(60));
         old.runFor(ofMillis(2 * PERIOD_MILLIS));
+
+        assertThat(restoreAcceptingLosses().missing()).isEmpty();
+    }
+
+    @Test
+    void anAddedPartitionWhoseMessagesExpiredLongAgoIsNotBlamedForAnothersExpiry() {
+        SimulatedPartition busy = old.createTopic("shop.orders", 1, Map.of("retention.ms", "15000")).getFirst();
+        old.administer(new AdminCommand.GrowTopic(busy.topic().number(), 2));
+        write(old.partitions().getLast());
+        writeFor(40_000, busy);
 
         assertThat(restoreAcceptingLosses().missing()).isEmpty();
     }

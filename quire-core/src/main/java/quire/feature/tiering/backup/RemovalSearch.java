@@ -244,9 +244,8 @@ final class RemovalSearch {
         long spanMillis = lastBackupMillis - firstBackupMillis.get();
         topics.all()
                 .filter(topic -> !topic.name().equals(Topic.GROUPS)
-                        && topic.numbers().anyMatch(number -> mayHaveRemovals(number, statedMillis))
                         && topics.atFirst(topic.number()) instanceof Kept kept
-                        && unexplained.areIn(kept, spanMillis))
+                        && unexplained.areIn(kept, spanMillis, number -> mayHaveRemovals(number, statedMillis)))
                 .forEach(topic -> note(topic.number(), Cause.UNEXPLAINED));
         return found;
     }

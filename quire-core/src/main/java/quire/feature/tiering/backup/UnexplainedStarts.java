@@ -3,6 +3,7 @@ package quire.feature.tiering.backup;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import quire.feature.tiering.backup.BackupFolder.Found;
@@ -78,15 +79,17 @@ final class UnexplainedStarts {
     }
 
     /**
-     * For a topic that may have had messages removed since the stated time.
-     *
      * @param spanMillis from the earliest baseline to the latest backup. A partition that no baseline has is no older.
+     * @param mayHaveRemovals since the stated time, by topic number. A topic that has grown has several, and only these were compared.
      */
-    boolean areIn(Kept kept, long spanMillis) {
+    boolean areIn(Kept kept, long spanMillis, LongPredicate mayHaveRemovals) {
         Topic topic = kept.topic();
         boolean mayHaveExpired = !lacksManifests && kept.millis() <= spanMillis;
         return IntStream.range(0, topic.partitionCount()).anyMatch(index -> {
             long id = topic.partitionId(index);
+            if (!mayHaveRemovals.test(Topic.numberOf(id))) {
+                return false;
+            }
             Set<Integer> droppers = mayHaveExpired ? Set.of() : dropped.getOrDefault(Topic.numberOf(id), Set.of());
             if (!(partitions.latestOf(id) instanceof Latest latest)) {
                 // A piece that the manifests show explains the drop, and is judged by itself. But tables that were
