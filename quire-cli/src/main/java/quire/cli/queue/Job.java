@@ -76,8 +76,9 @@ final class Job {
         return lock;
     }
 
-    void onRenewed(long sentNanos) {
-        lock = new Lock(sentNanos, lock.length());
+    /** @param length the group's latest. It may have grown only after the renewal, so that doesn't count. */
+    void onRenewed(long sentNanos, Duration length) {
+        lock = new Lock(sentNanos, length.compareTo(lock.length()) < 0 ? length : lock.length());
     }
 
     /** Asks the command to end, and kills it if it doesn't. */

@@ -3,6 +3,8 @@ package quire.cli.queue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.AcknowledgeType;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -27,7 +29,15 @@ final class JobRunner {
     /** No lock on a message that the next poll brings can have begun before this. */
     private long lockedAfterNanos = System.nanoTime();
 
+    private long lastPollNanos = lockedAfterNanos;
     private boolean hasRenewed;
+    private boolean hasRenewedAtFirst;
+
+    /** When the running job's latest renewal was sent, if that is confirmed. Its length is known only once its message has come back. */
+    private OptionalLong renewedNanos = OptionalLong.empty();
+
+    /** Whether a renewal was refused before its command could start. The group may forbid them, and each try then costs a delivery. */
+    private boolean wasRefusedAtFirst;
 
     JobRunner(ShareConsumer<byte[], byte[]> worker, String command, boolean json, boolean mayRenew, StopRequest stop) {
         this.worker = worker;
@@ -50,9 +60,8 @@ final class JobRunner {
     int work(Duration wait) throws IOException, InterruptedException {
         long polledNanos = System.nanoTime();
         ConsumerRecords<byte[], byte[]> messages = worker.poll(wait);
-        var lock = new Lock(
-                lockedAfterNanos,
-                Duration.ofMillis(worker.acquisitionLockTimeoutMs().orElse(1000)));
+        Lock lock = lockOf(messages);
+        lastPollNanos = polledNanos;
         if (messages.isEmpty()
                 && running instanceof Job job
                 && job.lock().untilKill().isNegative()
@@ -60,6 +69,7 @@ final class JobRunner {
             running = null;
         }
         hasRenewed = false;
+        hasRenewedAtFirst = false;
         int ended = 0;
         for (ConsumerRecord<byte[], byte[]> message : messages) {
             AcknowledgeType verdict = workOn(message, lock);
@@ -70,25 +80,47 @@ final class JobRunner {
         if (!messages.isEmpty()) {
             // The next lock is by the coming commit, or by a later fetch.
             lockedAfterNanos = System.nanoTime();
-        } else if (!mayRenew) {
-            // An empty poll leaves a fetch under way, of any age. Only a renewal could show its lock's, so this is a
-            // guess.
-            lockedAfterNanos = polledNanos;
         }
         return ended;
+    }
+
+    /** The last poll may have left a fetch under way. That is taken to be recent only where no renewal can settle the doubt. */
+    private Lock lockOf(ConsumerRecords<byte[], byte[]> messages) {
+        var length = Duration.ofMillis(worker.acquisitionLockTimeoutMs().orElse(1000));
+        if (messages.isEmpty()) {
+            return new Lock(lockedAfterNanos, length);
+        }
+        long knownAge = lastPollNanos - lockedAfterNanos;
+        var known = new Lock(lastPollNanos - Math.min(knownAge, slowestFetchNanos()), length);
+        wasRefusedAtFirst &= known.untilRenewal().isNegative();
+        return mayRenew && !wasRefusedAtFirst ? known : new Lock(lastPollNanos - Math.min(knownAge, 0), length);
+    }
+
+    /** From its sending to its answer, in the last half minute or more. {@code Long.MAX_VALUE} if the client doesn't tell. */
+    private long slowestFetchNanos() {
+        return worker.metrics().values().stream()
+                .filter(metric -> metric.metricName().name().equals("fetch-latency-max"))
+                .mapToLong(metric -> metric.metricValue() instanceof Double millis && !millis.isNaN()
+                        ? TimeUnit.MILLISECONDS.toNanos(millis.longValue() + 1)
+                        : Long.MAX_VALUE)
+                .max()
+                .orElse(Long.MAX_VALUE);
     }
 
     private AcknowledgeType workOn(ConsumerRecord<byte[], byte[]> message, Lock lock)
             throws IOException, InterruptedException {
         Job job = running;
         if (job == null) {
-            if (mayRenew && lock.untilRenewal().isNegative() && !stop.hasCome()) {
+            if (mayRenew && !wasRefusedAtFirst && lock.untilRenewal().isNegative() && !stop.hasCome()) {
+                hasRenewedAtFirst = true;
                 return AcknowledgeType.RENEW;
             }
             if (lock.untilStop().isNegative() || stop.hasCome()) {
                 return AcknowledgeType.RELEASE;
             }
             job = start(message, lock);
+        } else if (job.isFor(message) && renewedNanos.isPresent()) {
+            job.onRenewed(renewedNanos.getAsLong(), lock.length());
         }
         if (!job.isFor(message) || (mayRenew && !job.endsWithin(job.lock().untilRenewal()))) {
             return AcknowledgeType.RENEW;
@@ -99,6 +131,7 @@ final class JobRunner {
     private synchronized Job start(ConsumerRecord<byte[], byte[]> message, Lock lock) throws IOException {
         var job = new Job(command, message, MessagePrinter.contentOf(message, json), lock);
         running = job;
+        renewedNanos = OptionalLong.empty();
         if (stop.hasCome()) {
             job.cutShort();
         }
@@ -107,8 +140,8 @@ final class JobRunner {
 
     /** All that the last {@link #work} said has been confirmed. */
     void onConfirmed() {
-        if (hasRenewed && running instanceof Job job) {
-            job.onRenewed(lockedAfterNanos);
+        if (hasRenewed) {
+            renewedNanos = OptionalLong.of(lockedAfterNanos);
         }
     }
 
@@ -125,6 +158,7 @@ final class JobRunner {
     }
 
     void onLockLost() {
+        wasRefusedAtFirst |= hasRenewedAtFirst;
         stopJob();
         if (running instanceof Job job) {
             var _ = finish(job);
