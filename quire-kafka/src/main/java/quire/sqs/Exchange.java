@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.net.Loop;
@@ -258,14 +259,17 @@ final class Exchange {
         boolean isWanted = state != State.ENDED;
         end();
         if (served != null) {
-            served.holdForReply(isWanted ? reply.body().length : 0);
+            served.holdForReply(reply.body().length);
         }
+        Consumer<Boolean> onEnded = isSent -> {
+            if (served != null) {
+                served.onReplyEnded(isSent);
+            }
+        };
         if (isWanted) {
-            connection.send(reply, mustClose, () -> {
-                if (served != null) {
-                    served.holdForReply(0);
-                }
-            });
+            connection.send(reply, mustClose, onEnded);
+        } else {
+            onEnded.accept(false);
         }
     }
 

@@ -171,6 +171,7 @@ record ReceiveActions(QueueAccess queues, SqsDesk desk) {
                         throw SqsError.SERVICE_UNAVAILABLE.because("The client has closed its side of the connection.");
                     }
                     call.tenancy.allowance().billRead(topic, bytes);
+                    call.ifUnsent(() -> desk.giveBack(topic, answer.deliveries()));
                 })
                 .whenComplete((_, failure) -> {
                     if (failure != null) {

@@ -36,6 +36,7 @@ final class SqsCall {
     private final List<String> subjects = new CopyOnWriteArrayList<>();
     private volatile String changes = "";
     private Runnable onHurry = () -> {};
+    private Runnable onUnsent = () -> {};
     private boolean isHurried;
     private int replyBytes;
 
@@ -131,6 +132,18 @@ final class SqsCall {
             replies.leaveLineToBuild(turn);
             cancelTimer.run();
         });
+    }
+
+    /** The action runs if the connection closes before it has taken the whole reply, which its client then can't have. */
+    void ifUnsent(Runnable action) {
+        onUnsent = action;
+    }
+
+    void onReplyEnded(boolean isSent) {
+        holdForReply(0);
+        if (!isSent) {
+            onUnsent.run();
+        }
     }
 
     /** Replaces what the reply was held to take of its tenant's memory. */

@@ -20,6 +20,7 @@ import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -177,8 +178,8 @@ final class SqsConnection extends ChannelInboundHandlerAdapter {
         channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE), channel.voidPromise());
     }
 
-    /** @param onSent runs once the socket has taken it, or has closed */
-    void send(HttpReply reply, boolean mustClose, Runnable onSent) {
+    /** @param onEnded is told whether the socket has taken all of it, or has closed first */
+    void send(HttpReply reply, boolean mustClose, Consumer<Boolean> onEnded) {
         isLastRequest |= mustClose;
         ByteBuf bytes = reply.encode(
                 channel.alloc(), isLastRequest, socket.loop().clock().wallMillis());
@@ -189,7 +190,7 @@ final class SqsConnection extends ChannelInboundHandlerAdapter {
             replyPace.onSent(size);
             requestPace.restart();
             exchange = null;
-            onSent.run();
+            onEnded.accept(written.isSuccess());
             if (!written.isSuccess() || (isLastRequest && !mustClose)) {
                 channel.close();
             } else if (isLastRequest) {
@@ -212,9 +213,10 @@ final class SqsConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** A reply can't be made smaller than its message, so a slow reader is hurried only for other tenants' sake. */
     void onSecond() {
         boolean isOverdue =
-                replyPace.isOverdue(tenancy != null && tenancy.share().replies().isExhausted())
+                replyPace.isOverdue(tenancy != null && tenancy.share().replies().isExhaustedForAll())
                         || (exchange == null
                                 ? requestPace.waitedSeconds()
                                         > server.limits.idleTimeout().toSeconds()

@@ -1,11 +1,9 @@
 package quire.sqs;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -14,8 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.junit.jupiter.api.Test;
 import quire.feature.queues.SqsAnswer;
 import quire.feature.queues.SqsDesk;
@@ -26,7 +22,7 @@ class LargeReceivesTest extends SqsFrontEndAlone {
     private static final int CLIENTS = 16;
     private static final int BODY_BYTES = 500_000;
 
-    private final byte[] content = contentOfOneMessage();
+    private final byte[] content = contentOfOneMessage(BODY_BYTES);
     private final AtomicInteger deliveries = new AtomicInteger();
 
     LargeReceivesTest() throws IOException {
@@ -65,15 +61,5 @@ class LargeReceivesTest extends SqsFrontEndAlone {
     private SqsAnswer deliver() {
         var delivery = new SqsAnswer.Delivery(deliveries.getAndIncrement(), 1, 0, content);
         return new SqsAnswer(SqsResult.OK, List.of(delivery), List.of(), new SqsAnswer.Counts(0, 0, 0));
-    }
-
-    /** No key, a value, and no headers. */
-    private static byte[] contentOfOneMessage() {
-        ByteBuffer fields = ByteBuffer.allocate(BODY_BYTES + 16);
-        ByteUtils.writeVarint(-1, fields);
-        ByteUtils.writeVarint(BODY_BYTES, fields);
-        fields.put("x".repeat(BODY_BYTES).getBytes(US_ASCII));
-        ByteUtils.writeVarint(0, fields);
-        return Utils.toArray(fields.flip());
     }
 }

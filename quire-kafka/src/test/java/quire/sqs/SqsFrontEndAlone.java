@@ -1,17 +1,21 @@
 package quire.sqs;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.junit.jupiter.api.AfterEach;
 import quire.feature.queues.Settlement;
 import quire.feature.queues.SqsAnswer;
@@ -68,6 +72,20 @@ abstract class SqsFrontEndAlone {
                 .build()) {
             return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
         }
+    }
+
+    /** No key, a value, and no headers. */
+    static byte[] contentOfOneMessage(int bodyBytes) {
+        ByteBuffer fields = ByteBuffer.allocate(bodyBytes + 16);
+        ByteUtils.writeVarint(-1, fields);
+        ByteUtils.writeVarint(bodyBytes, fields);
+        fields.put("x".repeat(bodyBytes).getBytes(US_ASCII));
+        ByteUtils.writeVarint(0, fields);
+        return Utils.toArray(fields.flip());
+    }
+
+    final int port() {
+        return server.port();
     }
 
     /** It does what its client admits, once the node has caught up. */

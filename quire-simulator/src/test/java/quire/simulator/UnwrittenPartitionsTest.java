@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
-import quire.model.metadata.AdminCommand;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.metadata.AdminCommand;
 
 /** No backup has a piece of a partition that was never written, nor of one that came and went between two backups. */
 class UnwrittenPartitionsTest extends RestoreStory {
@@ -54,7 +54,8 @@ class UnwrittenPartitionsTest extends RestoreStory {
 
     @Test
     void anAddedPartitionWhoseMessagesExpiredLongAgoIsNotBlamedForAnothersExpiry() {
-        SimulatedPartition busy = old.createTopic("shop.orders", 1, Map.of("retention.ms", "15000")).getFirst();
+        SimulatedPartition busy = old.createTopic("shop.orders", 1, Map.of("retention.ms", "15000"))
+                .getFirst();
         old.administer(new AdminCommand.GrowTopic(busy.topic().number(), 2));
         write(old.partitions().getLast());
         writeFor(40_000, busy);

@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import quire.model.metadata.NodeInfo;
-import quire.model.metadata.Topology;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +20,8 @@ import quire.model.Headroom;
 import quire.model.Ticks;
 import quire.model.WatchedFuture;
 import quire.model.entry.Payload;
+import quire.model.metadata.NodeInfo;
+import quire.model.metadata.Topology;
 
 /** Decides when a journal's replicas may free what is in the bucket: after the local time, or sooner if one of them has a need. */
 final class Evictor {
@@ -132,9 +132,11 @@ final class Evictor {
     private boolean canEveryReplicaReadTheBucket() {
         Topology topology = term.service.node.cluster().topology();
         int self = term.journal.row().leader();
-        return term.bucket.mayWrite() && term.journal.row().replicas().stream()
-            .filter(id -> id == self || (topology.node(id) instanceof NodeInfo replica && replica.isRunning()))
-            .allMatch(term.bucket::isSharedBy);
+        return term.bucket.mayWrite()
+                && term.journal.row().replicas().stream()
+                        .filter(id ->
+                                id == self || (topology.node(id) instanceof NodeInfo replica && replica.isRunning()))
+                        .allMatch(term.bucket::isSharedBy);
     }
 
     private long keptMillis(long now) {

@@ -61,10 +61,14 @@ public final class ReplyMemory extends FetchMemory {
         return held() > limit() / 2;
     }
 
-    /** Each share may go over by one large reply, so a crowd of them can exhaust the pool for all. */
     @Override
     public boolean isExhausted() {
-        return held() >= limit() || pool.used.get() > 4 * pool.limit;
+        return held() >= limit() || isExhaustedForAll();
+    }
+
+    /** Each share may go over by one large reply, so a crowd of them can exhaust the pool. */
+    public boolean isExhaustedForAll() {
+        return pool.used.get() > 4 * pool.limit;
     }
 
     /** Light replies add up too, over a tenant's many connections. */
