@@ -89,6 +89,11 @@ public interface JournalPart {
         return WatchedFuture.completedFuture(true);
     }
 
+    /** Whether it has clients whom a stopping leader doesn't serve, so that the journal should be handed over at once. */
+    default boolean isHeldUpByStop() {
+        return false;
+    }
+
     /** The leader's log is open, and the piece's seal is appended right after any entry that this appends. It must be quick. */
     default void beforeSeal(long pieceId) {}
 }

@@ -214,9 +214,11 @@ public final class Node implements NodeView {
     public void stop() {
         long beganNanos = System.nanoTime();
         kafka.beginStop();
+        long connections = kafka.stats().connections();
         // First, so that workers' locks are saved however long the rest takes.
         var _ = host.ask(engine -> {
             engine.prepareStop();
+            engine.spreadStopFor(connections);
             return true;
         });
         // Here too, since no journal may be left at the end if the whole cluster is stopping.
@@ -225,13 +227,13 @@ public final class Node implements NodeView {
             engine.beginStop();
             return engine.hasHandedOver();
         });
-        // Second, since the controller starts no other handover once it knows that a node is stopping.
+        await(FAREWELL, _ -> kafka.stats().connections() == 0);
+        // Only now, since the controller starts no other handover once it knows that a node is stopping, and logins wait for it.
         if (voter.quorum().status().leaderId() == config.id()) {
             voter.quorum().handOver();
             await(CONTROLLER_HANDOVER, engine -> engine.controllerId() != config.id());
         }
         await(LAST_COMMIT.minusNanos(System.nanoTime() - beganNanos), Engine::isReadyToExit);
-        await(FAREWELL, _ -> kafka.stats().connections() == 0);
         stallWatch.close();
         finishSqsRequests(LAST_COMMIT.minusNanos(System.nanoTime() - beganNanos));
         kafka.close();

@@ -31,7 +31,7 @@ enum Fault {
         SimulatedNode peer = random.oneOf(others);
         switch (this) {
             case KILL -> node.kill();
-            case CLEAN_STOP -> node.stopCleanly();
+            case CLEAN_STOP -> node.stopCleanly(node.id() % 3 * 400L);
             case POWER_LOSS -> node.losePowerMidWrite();
             case PAUSE -> node.pause();
             case ISOLATION -> cluster.isolate(node);

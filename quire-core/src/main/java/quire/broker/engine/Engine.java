@@ -20,6 +20,7 @@ import quire.broker.RecalledCatalog;
 import quire.broker.RetryContext;
 import quire.broker.ServingState;
 import quire.broker.journal.HostedJournal;
+import quire.broker.journal.StopTurns;
 import quire.broker.metadata.AccessWithdrawals;
 import quire.broker.metadata.MetadataFeed;
 import quire.broker.metadata.RegistrationNotices;
@@ -123,6 +124,11 @@ public final class Engine implements Broker {
     /** Whether that is committed, in the journals that it still leads. */
     public boolean isReadyToExit() {
         return node.services.areReadyToExit();
+    }
+
+    /** Has the stop that is about to begin take long enough for so many clients to log in elsewhere, a few at a time. */
+    public void spreadStopFor(long connections) {
+        StopTurns.deal(node.journals, connections);
     }
 
     /** Starts passing on this node's journals, ahead of a clean stop. */

@@ -38,6 +38,7 @@ public final class RoleSwitch {
     private boolean outOfService;
     private boolean wasRightfulLeader;
     private int epochToResign = -1;
+    private int ticksUntilStopTurn;
 
     public RoleSwitch(
             LocalJournal journal,
@@ -262,6 +263,7 @@ public final class RoleSwitch {
 
     void tick() {
         handover.tick();
+        ticksUntilStopTurn = Math.max(0, ticksUntilStopTurn - 1);
         succession.tick(leaderLog());
         releaseHeldWrites();
         if (leading != null) {
@@ -320,9 +322,18 @@ public final class RoleSwitch {
         // One that holds up commits is deposed by the controller instead.
         boolean offDuty =
                 topology.conditionOf(self).holdsUpCommits() ? !topology.takesWork(self) : !topology.mayLead(self);
-        if (offDuty && context.hearsController() && journal.replicaSet().hasFitterMember()) {
+        if (offDuty && !awaitsStopTurn() && context.hearsController() && journal.replicaSet().hasFitterMember()) {
             role.log().handOverTo(JournalRow.NOBODY, Leaving.FORCED);
         }
+    }
+
+    /** See {@link StopTurns}. */
+    void serveOnFor(int ticks) {
+        ticksUntilStopTurn = ticks;
+    }
+
+    private boolean awaitsStopTurn() {
+        return ticksUntilStopTurn > 0 && !journal.parts().isHeldUpByStop();
     }
 
     /** Whether this node could still make things smoother for clients by waiting before it stops. */

@@ -130,6 +130,11 @@ public final class JournalParts implements JournalPart {
     }
 
     @Override
+    public boolean isHeldUpByStop() {
+        return Arrays.stream(all).anyMatch(JournalPart::isHeldUpByStop);
+    }
+
+    @Override
     public void beforeSeal(long pieceId) {
         for (JournalPart part : all) {
             part.beforeSeal(pieceId);

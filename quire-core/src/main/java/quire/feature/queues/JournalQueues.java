@@ -139,6 +139,12 @@ final class JournalQueues implements JournalPart {
                 });
     }
 
+    /** A stopping node lends nothing, since its locks are saved already. */
+    @Override
+    public boolean isHeldUpByStop() {
+        return led != null && led.hasActiveQueues();
+    }
+
     private CompletableFuture<Boolean> drain(LedQueues queues, long pieceId, Leaving how) {
         if (how == Leaving.WITHIN_NODE) {
             return queues.letterDrains.force(pieceId, journal.nowMillis());

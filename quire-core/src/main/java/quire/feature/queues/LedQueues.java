@@ -163,6 +163,10 @@ final class LedQueues {
                 : byPiece.getOrDefault(pieceId, List.of());
     }
 
+    boolean hasActiveQueues() {
+        return !byPiece.isEmpty();
+    }
+
     private void stirQueuesOf(long pieceId) {
         queuesOf(pieceId).forEach(ActiveQueue::stir);
     }
