@@ -228,7 +228,8 @@ public final class Node implements NodeView {
             return engine.hasHandedOver();
         });
         await(FAREWELL, _ -> kafka.stats().connections() == 0);
-        // Only now, since the controller starts no other handover once it knows that a node is stopping, and logins wait for it.
+        // Only now, since the controller starts no other handover once it knows that a node is stopping, and logins
+        // wait for it.
         if (voter.quorum().status().leaderId() == config.id()) {
             voter.quorum().handOver();
             await(CONTROLLER_HANDOVER, engine -> engine.controllerId() != config.id());

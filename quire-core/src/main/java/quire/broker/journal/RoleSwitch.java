@@ -322,7 +322,10 @@ public final class RoleSwitch {
         // One that holds up commits is deposed by the controller instead.
         boolean offDuty =
                 topology.conditionOf(self).holdsUpCommits() ? !topology.takesWork(self) : !topology.mayLead(self);
-        if (offDuty && !awaitsStopTurn() && context.hearsController() && journal.replicaSet().hasFitterMember()) {
+        if (offDuty
+                && !awaitsStopTurn()
+                && context.hearsController()
+                && journal.replicaSet().hasFitterMember()) {
             role.log().handOverTo(JournalRow.NOBODY, Leaving.FORCED);
         }
     }

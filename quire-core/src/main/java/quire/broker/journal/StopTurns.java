@@ -22,7 +22,8 @@ public final class StopTurns {
     /** @param connections that clients have to this node; with a few dozen, no journal waits */
     public static void deal(HostedJournals journals, long connections) {
         List<HostedJournal> quiet = journals.all().stream()
-                .filter(journal -> journal.row().kind() == JournalKind.QUIET && journal.roles().leading() != null)
+                .filter(journal -> journal.row().kind() == JournalKind.QUIET
+                        && journal.roles().leading() != null)
                 .sorted(Comparator.comparingInt(HostedJournal::id))
                 .toList();
         long allMillis = Math.min(MOST_MILLIS, connections * MILLIS_PER_CONNECTION);
