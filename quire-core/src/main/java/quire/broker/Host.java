@@ -10,6 +10,7 @@ import quire.model.metadata.Controllers;
 import quire.model.metadata.MetadataPosition;
 import quire.model.metadata.NodeCondition;
 import quire.model.metadata.Topology;
+import quire.protocol.Vitals;
 import quire.spi.BucketHost;
 import quire.spi.CleanerHost;
 
@@ -62,6 +63,8 @@ public interface Host extends Network {
 
     /** The longest that want of CPU has lately held up the engine between two ticks; 0 if it isn't known. */
     long cpuWaitMicros();
+
+    Vitals.CpuUse cpuUse();
 
     /** How long the log's latest flushes took; 0 if it isn't known. */
     long flushMicros();

@@ -39,7 +39,26 @@ public record Vitals(
         @Since(2) boolean areRepliesQueued,
         @Since(2) long flushedBytes,
         @Since(2) long flushMicros,
-        @Since(3) boolean isHoldingBack) {
+        @Since(3) boolean isHoldingBack,
+        @Since(4) CpuUse cpu) {
+
+    /**
+     * In about the last second. Both are 0 where the system keeps no count.
+     *
+     * @param usedPercent of one core, by all the node's threads
+     * @param waitedPercent the part of that time for which its engine waited for a core
+     */
+    public record CpuUse(int usedPercent, int waitedPercent) {
+        public static final CpuUse UNKNOWN = new CpuUse(0, 0);
+
+        void write(ByteWriter out) {
+            out.int32(usedPercent).int32(waitedPercent);
+        }
+
+        static CpuUse read(ByteReader in) {
+            return new CpuUse(in.int32(), in.int32());
+        }
+    }
 
     /**
      * @param micros their round trips, in all
@@ -74,7 +93,8 @@ public record Vitals(
                 .bool(areRepliesQueued)
                 .int64(flushedBytes)
                 .int64(flushMicros)
-                .bool(isHoldingBack);
+                .bool(isHoldingBack)
+                .struct(cpu, CpuUse::write);
     }
 
     static Vitals read(ByteReader in) {
@@ -92,6 +112,7 @@ public record Vitals(
                 in.bool(),
                 in.int64(),
                 in.int64(),
-                in.bool());
+                in.bool(),
+                in.struct(CpuUse::read));
     }
 }

@@ -38,6 +38,8 @@ final class ModelTraffic {
     private static final double EXPIRY_SECONDS = 8;
     private static final double USUAL_UTILISATION = 0.2;
 
+    private static final long LONGEST_TIMED_MICROS = 1_000_000;
+
     /** A node that is so busy has a queue of 25 ms. */
     private static final double BUSY_AT_AIM = 0.88;
 
@@ -49,6 +51,9 @@ final class ModelTraffic {
 
     /** Of the nodes that are slower than the rest. */
     final Map<Integer, Double> speeds = new HashMap<>();
+
+    /** Nodes that are slow because other programs take their cores. */
+    final Set<Integer> robbed = new HashSet<>();
 
     /** Nodes whose commits are slow while they lead anything but the hottest partition. */
     final Set<Integer> crowded = new HashSet<>();
@@ -307,26 +312,44 @@ final class ModelTraffic {
                 queueMicros > 0,
                 0,
                 0,
-                isHoldingBack(node));
+                isHoldingBack(node),
+                cpuUse(node));
+    }
+
+    /** Its wait for a core grows with its own work, and with what others take of its cores. */
+    private Vitals.CpuUse cpuUse(int node) {
+        double left = robbed.contains(node) ? Math.min(1, speeds.getOrDefault(node, 1.0)) : 1;
+        double busy = Math.min(1, busy(node));
+        return new Vitals.CpuUse((int) (200 * left * busy), (int) ((20 + 100 * (1 - left)) * (1 + busy) / 2));
     }
 
     private void race(JournalRow row, double[] delays, List<Delay> races) {
         int[] followers = row.replicasBut(row.leader()).stream()
                 .mapToInt(id -> id)
                 .filter(id -> row.memberOn(id) != null
-                        || state.topology().conditionOf(id).holdsUpCommits())
+                        || state.topology().conditionOf(id).holdsUpCommits()
+                        || hasFallenBehind(row, id))
                 .toArray();
         if (followers.length == 2) {
-            long first = (long) (delays[followers[0]] * random.nextExponential());
-            long last = (long) (delays[followers[1]] * random.nextExponential());
+            long first = answerMicros(row, followers[0], delays);
+            long last = answerMicros(row, followers[1], delays);
             races.add(new Delay(followers[0], 1, first, last));
             races.add(new Delay(followers[1], 1, last, first));
-            if (row.kind() != JournalKind.HOT) {
+            if (row.kind() != JournalKind.HOT && Arrays.stream(followers).noneMatch(id -> hasFallenBehind(row, id))) {
                 quietRaces
                         .computeIfAbsent(row.leader(), _ -> new ArrayList<>())
                         .addAll(races.subList(races.size() - 2, races.size()));
             }
         }
+    }
+
+    /** Its leader has dropped it, and goes on timing it. */
+    private boolean hasFallenBehind(JournalRow row, int node) {
+        return isSwampedBy(row, node) || isCutOffFromLeader(row, node);
+    }
+
+    private long answerMicros(JournalRow row, int node, double[] delays) {
+        return hasFallenBehind(row, node) ? LONGEST_TIMED_MICROS : (long) (delays[node] * random.nextExponential());
     }
 
     private Commits commits(JournalRow row, long batches, double[] delays) {

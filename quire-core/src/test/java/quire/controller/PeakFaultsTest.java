@@ -12,11 +12,13 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.Piece;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeHealth;
@@ -82,6 +84,51 @@ class PeakFaultsTest {
 
         assertThat(run.traffic.led(1)).isLessThan(0.7 * run.traffic.led(2));
         assertThat(run.cluster.isRelieved(1)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 16, 17, 18, 19})
+    void aNodeThatLosesHalfItsCoresIsRelievedWithinFiveSecondsAndNoOtherIsCut(int seed) {
+        var run = new Run(seed);
+        double usual = run.traffic.speeds.getOrDefault(1, 1.0);
+
+        run.traffic.robbed.add(1);
+        run.traffic.speeds.put(1, usual / 2);
+        run.cluster.run(5);
+        for (int second = 0; second < 55; second++) {
+            assertThat(run.traffic.busy(1)).as("after %d s", 5 + second).isLessThan(0.85);
+            run.cluster.run(1);
+            assertThat(IntStream.range(0, run.nodes).filter(run.cluster::isRelieved))
+                    .containsExactly(1);
+        }
+        run.traffic.robbed.clear();
+        run.traffic.speeds.put(1, usual);
+        run.cluster.run(RECOVERY_SECONDS);
+
+        run.assertAsBefore();
+    }
+
+    /** No piece expires meanwhile, as with a week's retention. */
+    @Test
+    void aNodeThatSlowsDownEveryFewMinutesForHoursLeavesPiecesForTroubleThatLasts() {
+        var run = new Run(0);
+        double usual = run.traffic.speeds.getOrDefault(1, 1.0);
+        run.traffic.robbed.add(1);
+        for (int time = 0; time < 60; time++) {
+            run.traffic.speeds.put(1, usual / 2);
+            run.cluster.run(15);
+            run.traffic.speeds.put(1, usual);
+            run.cluster.run(105);
+        }
+        assertThat(run.traffic.mostPieces()).isLessThan(Piece.MAX_PIECES / 2);
+
+        run.traffic.speeds.put(1, usual / 2);
+        run.cluster.run(300);
+        assertThat(run.traffic.busy(1)).isLessThan(0.85);
+        run.traffic.speeds.put(1, usual);
+        run.cluster.run(900);
+
+        run.assertAsBefore();
     }
 
     /** Each host takes another part of its machine's CPU every few seconds, so some node is always the latest. */

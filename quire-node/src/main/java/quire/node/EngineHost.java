@@ -41,6 +41,7 @@ import quire.node.disk.KnownControllersFile;
 import quire.node.disk.MetadataPositionFile;
 import quire.pacing.PacedLoop;
 import quire.peer.PeerLinks;
+import quire.protocol.Vitals;
 import quire.security.Tls;
 import quire.spi.BucketHost;
 import quire.spi.CleanerHost;
@@ -424,6 +425,11 @@ final class EngineHost implements Host {
     @Override
     public long cpuWaitMicros() {
         return starvation.longestWaitMicros();
+    }
+
+    @Override
+    public Vitals.CpuUse cpuUse() {
+        return starvation.cpuUse();
     }
 
     @Override

@@ -6,10 +6,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quire.model.Ticks;
+import quire.protocol.Vitals.CpuUse;
 
 class StarvationMeterTest {
     private final StarvationMeter meter = new StarvationMeter();
 
+    private long nowNanos;
     private long ranNanos;
     private long waitedNanos;
 
@@ -31,11 +33,19 @@ class StarvationMeterTest {
         assertThat(meter.longestWaitMicros()).isEqualTo(1000 * heldUpMillis);
     }
 
+    @Test
+    void theUseOfCpuIsOfRealTimeThoughTicksComeLate() {
+        ticks(2 * Ticks.PER_SECOND, 50, 150);
+
+        assertThat(meter.cpuUse()).isEqualTo(new CpuUse(75, 75));
+    }
+
     private void ticks(int count, long ranMillis, long waitedMillis) {
         for (int i = 0; i < count; i++) {
             ranNanos += ranMillis * 1_000_000;
             waitedNanos += waitedMillis * 1_000_000;
-            meter.tick(ranNanos, waitedNanos);
+            nowNanos += Math.max(Ticks.MILLIS, ranMillis + waitedMillis) * 1_000_000;
+            meter.tick(nowNanos, new CpuTimes(ranNanos, waitedNanos), 3 * ranNanos);
         }
     }
 }

@@ -78,10 +78,14 @@ final class HeartbeatResponder {
                 holed.add(journal.id());
             }
         }
+        // Nodes of earlier releases report theirs whole, and would look later.
+        NodeReport.Commits commits = cluster.versions().allows(4)
+                ? followerDelays.withoutDistance(telemetry.takeCommits())
+                : telemetry.takeCommits();
         var report = new NodeReport(
                 loads,
                 followerDelays.take(),
-                telemetry.takeCommits(),
+                commits,
                 0,
                 space.get() == Store.Space.ENOUGH,
                 holed,

@@ -136,6 +136,7 @@ final class VitalsMonitor implements NodeService {
                 host.areRepliesQueued(),
                 loggedBytes,
                 host.flushMicros(),
-                budget.isOverloaded() && cluster.versions().allows(3));
+                budget.isOverloaded() && cluster.versions().allows(3),
+                cluster.versions().allows(4) ? host.cpuUse() : Vitals.CpuUse.UNKNOWN);
     }
 }

@@ -1,12 +1,14 @@
 package quire.broker.status;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import quire.broker.replica.LocalJournal;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
+import quire.model.metadata.Member;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
 import quire.replication.JournalLeader;
@@ -21,8 +23,14 @@ public final class FollowerLatencyProbe {
     private final FollowerDelays delays;
     private final LongSupplier nanos;
     private final long[] micros = new long[JournalRow.COPIES];
+
+    /** Those that have been in this leader's in-sync set, and on duty ever since. */
+    private final Set<Member> members = new HashSet<>();
+
     private List<Integer> timed = List.of();
+    private boolean isQuiet;
     private boolean due;
+    private long countedEnd;
     private long end;
     private long startNanos;
 
@@ -31,6 +39,7 @@ public final class FollowerLatencyProbe {
         this.leader = leader;
         this.delays = delays;
         this.nanos = nanos;
+        this.countedEnd = journal.replica().end();
     }
 
     public void tick() {
@@ -54,29 +63,49 @@ public final class FollowerLatencyProbe {
         Topology topology = journal.topology();
         int self = journal.self().node();
         List<Integer> inSync = topology.inSyncNodes(journal.row());
-        // A demoted node is still sent the entries, and can show by them that it has recovered.
-        Stream<Integer> followers = journal.row().replicasBut(self).stream()
-                .filter(id -> inSync.contains(id)
-                        || (topology.node(id) instanceof NodeInfo node && node.isRunning() && node.isDemoted()));
-        List<Integer> replicas = Stream.concat(followers, Stream.of(self)).toList();
-        if (replicas.size() == micros.length) {
-            timed = replicas;
-            end = journal.replica().end();
+        delays.noteEntries(journal.replica().end() - countedEnd, inSync);
+        countedEnd = journal.replica().end();
+        members.addAll(journal.row().inSync());
+        members.removeIf(member -> !(topology.node(member.node()) instanceof NodeInfo node
+                && node.member().equals(member)
+                && node.isOnDuty()));
+        List<Integer> followers = journal.row().replicasBut(self).stream()
+                .filter(id -> inSync.contains(id) || isDemoted(id) || hasBeenDropped(id))
+                .toList();
+        if (followers.size() == micros.length - 1) {
+            timed = List.of(followers.get(0), followers.get(1), self);
+            isQuiet = journal.row().kind() != JournalKind.HOT
+                    && followers.stream().allMatch(id -> inSync.contains(id) || isDemoted(id));
             startNanos = nanos.getAsLong();
             Arrays.fill(micros, UNFINISHED);
         }
+        end = journal.replica().end();
+    }
+
+    /** It is still sent the entries, and can show by them that it has recovered. */
+    private boolean isDemoted(int id) {
+        return journal.topology().node(id) instanceof NodeInfo node && node.isRunning() && node.isDemoted();
+    }
+
+    /** Of a follower outside the set. One that is catching up after an absence hasn't been, and its delay says nothing of it. */
+    private boolean hasBeenDropped(int id) {
+        return members.stream().anyMatch(member -> member.node() == id);
     }
 
     private void noteFlushes() {
-        long elapsed = Math.min(LONGEST_MICROS, (nanos.getAsLong() - startNanos) / 1000);
+        long now = nanos.getAsLong();
+        long elapsed = Math.min(LONGEST_MICROS, (now - startNanos) / 1000);
         for (int i = 0; i < micros.length; i++) {
             if (micros[i] == UNFINISHED && (elapsed == LONGEST_MICROS || hasFlushed(timed.get(i)))) {
                 micros[i] = elapsed;
+                if (elapsed < LONGEST_MICROS && timed.get(i) != journal.self().node()) {
+                    delays.noteAnswer(timed.get(i), elapsed, now);
+                }
             }
         }
         if (micros[0] != UNFINISHED && micros[1] != UNFINISHED && micros[2] != UNFINISHED) {
             delays.record(timed.get(0), micros[0], timed.get(1), micros[1]);
-            if (journal.row().kind() != JournalKind.HOT && !leader.waitsOnlyForFullLinks()) {
+            if (isQuiet && !leader.waitsOnlyForFullLinks()) {
                 delays.recordQuiet(timed.get(0), micros[0], micros[1]);
                 delays.recordQuiet(timed.get(1), micros[1], micros[0]);
                 delays.recordQuiet(timed.get(2), micros[2], Math.min(micros[0], micros[1]));

@@ -9,13 +9,10 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.health.NodeCapacity.Cause;
-import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeCondition;
@@ -45,9 +42,6 @@ public final class CapacityTable {
     private final Readings readings;
     private final Map<Integer, NodeCapacity> capacities = new HashMap<>();
     private final Map<Integer, Member> members = new HashMap<>();
-
-    /** One that has yet to catch up after an absence, or after a broken link, hasn't fallen out of any in-sync set. */
-    private final Set<Integer> caughtUp = new HashSet<>();
 
     /** Those that were late with their own commits in the last second. */
     private final Set<Integer> lateLeaders = new HashSet<>();
@@ -129,49 +123,34 @@ public final class CapacityTable {
         capacities.keySet().retainAll(topology.nodes().keySet());
         members.keySet().retainAll(topology.nodes().keySet());
         lateLeaders.clear();
-        Set<Integer> lateFollowers = new HashSet<>();
-        for (int id : topology.nodes().keySet()) {
-            if (readings.ratioAsLeader(id) > NodeCapacity.LATE) {
-                lateLeaders.add(id);
-            }
-            if (readings.ratioAsFollower(id) > NodeCapacity.LATE) {
-                lateFollowers.add(id);
-            }
-        }
-        reviewCluster(topology, areMostHoldingBack(topology, held, lateFollowers), seconds);
+        topology.nodes().keySet().stream()
+                .filter(id -> readings.ratioAsLeader(id) > NodeCapacity.LATE)
+                .forEach(lateLeaders::add);
+        reviewCluster(topology, areMostHoldingBack(topology), seconds);
         for (NodeInfo node : topology.nodes().values()) {
             review(
                     node,
                     held.getOrDefault(node.id(), List.of()),
                     histories.apply(node),
-                    lateFollowers,
+                    readings.isStarved(node.id(), topology),
                     carriesLessThanMost,
                     seconds);
         }
     }
 
     /** Such leaders keep their followers' queues short, however much is offered. One that has a late follower shows nothing of the rest. */
-    private boolean areMostHoldingBack(
-            Topology topology, Map<Integer, List<JournalRow>> held, Set<Integer> lateFollowers) {
+    private boolean areMostHoldingBack(Topology topology) {
         List<Integer> leaders = topology.nodes().values().stream()
                 .filter(NodeInfo::mayLead)
                 .map(NodeInfo::id)
                 .toList();
         List<Integer> witnesses = leaders.stream()
-                .filter(id -> !lateFollowers.contains(id)
-                        && !waitsForAny(id, held.getOrDefault(id, List.of()), lateFollowers))
+                .filter(id -> !(readings.ratioAsFollower(id) > NodeCapacity.LATE || readings.hasLateFollower(id)))
                 .toList();
         return (isClusterFull()
                         || leaders.stream().filter(readings::isHoldingBack).count()
                                 >= Math.min(leaders.size(), HELD_UP_BY_ONE + 1))
                 && 2 * witnesses.stream().filter(readings::isHoldingBack).count() > witnesses.size();
-    }
-
-    private static boolean waitsForAny(int leader, List<JournalRow> held, Set<Integer> followers) {
-        return held.stream()
-                .filter(row -> row.leader() == leader)
-                .flatMap(row -> row.replicasBut(leader).stream())
-                .anyMatch(followers::contains);
     }
 
     private void reviewCluster(Topology topology, boolean areMostHoldingBack, double seconds) {
@@ -200,7 +179,7 @@ public final class CapacityTable {
             NodeInfo node,
             List<JournalRow> held,
             NodeHealthHistory history,
-            Set<Integer> lateFollowers,
+            boolean isStarved,
             Predicate<NodeInfo> carriesLessThanMost,
             double seconds) {
         int id = node.id();
@@ -210,31 +189,29 @@ public final class CapacityTable {
             capacity.noteFault(condition.phrase());
         }
         if (!node.mayLead() || condition.isSlowReplica()) {
-            caughtUp.remove(id);
             capacity.suspend();
             return;
         }
-        double[] ratios = latenessOf(node, held, lateFollowers);
-        if (full.contains(id)) {
-            // Full nodes take turns at being the latest. Only one that is far later, and gets less done, is weaker than
-            // the rest.
-            boolean isWeak = Arrays.stream(ratios).anyMatch(ratio -> ratio > NodeCapacity.LATE)
-                    && carriesLessThanMost.test(node);
-            if (!isWeak) {
-                Arrays.setAll(ratios, index -> Math.min(ratios[index], NodeCapacity.ON_TIME));
-            }
+        double[] ratios = latenessOf(id);
+        // Full nodes take turns at being the latest. Only one that also gets less done, or less CPU, is weaker than the
+        // rest.
+        if (full.contains(id) && !isStarved && !carriesLessThanMost.test(node)) {
+            Arrays.setAll(ratios, index -> Math.min(ratios[index], NodeCapacity.ON_TIME));
         }
         // Cold code, and work that it does for another node or to become a replica, will pass by themselves.
         if (Arrays.stream(ratios).anyMatch(ratio -> ratio > NodeCapacity.LATE)
                 && (readings.isWarmingUp(id) || hasPassingWork(id, held))) {
-            caughtUp.remove(id);
             capacity.suspend();
         } else {
-            capacity.observe(ratios, seconds, carried.applyAsDouble(id), causeOfLateness(id, history));
+            capacity.observe(ratios, seconds, carried.applyAsDouble(id), causeOfLateness(id, history, isStarved));
         }
     }
 
-    private Cause causeOfLateness(int id, NodeHealthHistory history) {
+    private Cause causeOfLateness(int id, NodeHealthHistory history, boolean isStarved) {
+        // Without hot load there would be nothing to relieve it of.
+        if (isStarved && carried.applyAsDouble(id) >= 0) {
+            return Cause.STARVATION;
+        }
         if (!history.hasMoreLoadThanItHasBorne()) {
             return Cause.WEAKNESS;
         }
@@ -252,41 +229,13 @@ public final class CapacityTable {
     }
 
     /** Its delays as a follower and as a leader, as multiples of its peers', as far as they were measured. */
-    private double[] latenessOf(NodeInfo node, List<JournalRow> held, Set<Integer> lateFollowers) {
-        int id = node.id();
-        List<JournalRow> missed = held.stream()
-                .filter(row ->
-                        row.hasLeader() && !row.isMoving() && !row.inSync().contains(node.member()))
-                .toList();
-        if (missed.isEmpty()) {
-            caughtUp.add(id);
-        } else if (isCutOffFromSome(id, held, missed)) {
-            caughtUp.remove(id);
-        } else if (caughtUp.contains(id)) {
-            return new double[] {NodeCapacity.LATEST};
-        }
-        double asFollower = readings.ratioAsFollower(id);
+    private double[] latenessOf(int id) {
         // A very hot partition's commits wait for their pace, on any node.
         boolean isSwamped = swamped.stream().anyMatch(row -> row.replicas().contains(id));
-        double asLeader = waitsForAny(id, held, lateFollowers) || isSwamped ? Double.NaN : readings.ratioAsLeader(id);
-        return DoubleStream.of(asFollower, asLeader)
+        double asLeader = readings.hasLateFollower(id) || isSwamped ? Double.NaN : readings.ratioAsLeader(id);
+        return DoubleStream.of(readings.ratioAsFollower(id), asLeader)
                 .filter(ratio -> !Double.isNaN(ratio))
                 .toArray();
-    }
-
-    /**
-     * Whether it has been dropped for its links to some leaders, which less load wouldn't mend. A node that is too weak falls
-     * behind in hot journals first. This one misses those leaders' light journals too, and keeps up with all of another's.
-     */
-    private static boolean isCutOffFromSome(int id, List<JournalRow> held, List<JournalRow> missed) {
-        Set<Integer> droppedBy = leadersOf(missed.stream());
-        return droppedBy.equals(leadersOf(missed.stream().filter(row -> row.kind() != JournalKind.HOT)))
-                && !droppedBy.containsAll(
-                        leadersOf(held.stream().filter(row -> row.hasLeader() && row.leader() != id)));
-    }
-
-    private static Set<Integer> leadersOf(Stream<JournalRow> rows) {
-        return rows.map(JournalRow::leader).collect(Collectors.toSet());
     }
 
     private static boolean hasPassingWork(int id, List<JournalRow> held) {
@@ -298,7 +247,6 @@ public final class CapacityTable {
     private NodeCapacity capacityOf(NodeInfo node) {
         NodeCapacity capacity = capacities.computeIfAbsent(node.id(), id -> new NodeCapacity(id, node.strain()));
         if (members.put(node.id(), node.member()) instanceof Member before && !before.equals(node.member())) {
-            caughtUp.remove(node.id());
             capacity.noteRestart();
         }
         return capacity;

@@ -9,8 +9,8 @@ import quire.model.metadata.Strain;
 /**
  * What one node can carry, as a percentage of what a sound node can. A node that stays late is taken to manage half of what it
  * carried meanwhile. One that is on time gets a tenth back every few seconds, since only load can show whether it has healed.
- * In between, the figure stays, so a node that is simply weaker settles where it is neither. Each trial that fails doubles the
- * pause before the next, because trials move partitions, and a partition can move only so often.
+ * In between, the figure stays, so a node that is simply weaker settles where it is neither. Each relapse doubles the pause
+ * before the next rise, because rises and cuts move partitions. See journal/decisions/no-sound-node-is-cut.md.
  */
 final class NodeCapacity {
     private static final Logger LOG = LoggerFactory.getLogger(NodeCapacity.class);
@@ -19,38 +19,32 @@ final class NodeCapacity {
     static final double ON_TIME = 1.2;
 
     static final double LATE = 1.75;
-    static final double FAR_LATER = 2.5;
-    static final double LATEST = 4;
+    private static final double FAR_LATER = 2.5;
+    private static final double LATEST = 4;
 
     private static final double SMOOTHING = 0.3;
 
     /** Of a node that is just late. One that is later needs fewer in proportion, down to four. */
     private static final double LASTING_SECONDS = 15;
 
+    /** What each second counts for while a late node is starved, so that three are enough. */
+    private static final double STARVED_WEIGHT = 6;
+
     private static final int FULL = 100;
     private static final int HALF = 50;
     private static final int LEAST = 5;
     private static final int STEP = 10;
 
-    /** A node that is known to be weak gains only this part at a step, unless it is so much quicker than its peers that it must have healed. */
+    /** A node that has relapsed gains only this part at a step, unless it is so much quicker than its peers that it must have healed. */
     private static final double WARY_STEP = 0.1;
 
     private static final double QUICK = 0.9;
-    private static final double STEP_SECONDS = 2;
-
-    /** In shares. A trial that is further ahead of the load than this has shown nothing yet, and slows down. */
-    private static final double LEAD = 0.3;
-
     private static final double MOST_CREDIT = 1.5;
-    private static final double UNTRIED_SECOND = 0.4;
-    private static final double FIRST_PAUSE_SECONDS = 3;
+    private static final double STEP_SECONDS = 2;
     private static final double LONGEST_PAUSE_SECONDS = 3600;
 
-    /** A trial has been passed after so long, and the node's next trouble is a new one. */
-    private static final double TRIAL_SECONDS = 60;
-
-    /** A node that has failed many trials isn't taken to be sound so soon. */
-    private static final double REMEMBERED_PAUSES = 8;
+    /** After so long with a full share, the node's next trouble is a new one. */
+    private static final double RELAPSE_SECONDS = 60;
 
     /** A node that still carries so much of what it did at the last cut has been unable to shed. */
     private static final double UNSHED = 0.85;
@@ -59,6 +53,8 @@ final class NodeCapacity {
     enum Cause {
         /** It has been on time with as much load, so it manages less than a share now. */
         WEAKNESS,
+        /** Something else takes its cores. Its quiet tenants then need most of what is left, and it manages a quarter. */
+        STARVATION,
         /** It has more load than it has been on time with. If that is two shares or more, it is no weaker than the next node. */
         MORE_LOAD,
         /** That load is a partition which would fill the next node too, and mustn't be passed round. */
@@ -69,21 +65,21 @@ final class NodeCapacity {
     private int percent;
     private boolean isSaturated;
     private boolean isStuck;
-
-    /** It has failed a trial, or may have under an earlier controller. */
-    private boolean isKnownWeak;
+    private double carriedAtCut;
 
     private double lateness = 1;
     private double lateSeconds;
     private double onTimeSeconds;
-    private double secondsSinceRaise = TRIAL_SECONDS;
+    private double fullSeconds;
 
-    /** Where the last failed trial left it, and how long it stays there. Up to that figure, it returns from other trouble at once. */
-    private int pausePercent;
+    /** Since the last cut, so that the next would be a relapse. */
+    private boolean hasRisen;
 
-    private double pauseSeconds = FIRST_PAUSE_SECONDS;
-    private int cutPercent;
-    private double carriedAtCut;
+    /** It has relapsed, or may have under an earlier controller. */
+    private boolean isKnownWeak;
+
+    /** For which it must be on time after a cut. */
+    private double pauseSeconds = STEP_SECONDS;
 
     /** @param known from the node's row, so that a new controller goes on where the last one was */
     NodeCapacity(int node, Strain known) {
@@ -101,39 +97,37 @@ final class NodeCapacity {
     void observe(double[] ratios, double seconds, double carried, Cause cause) {
         double latest = Math.min(Arrays.stream(ratios).max().orElse(1), LATEST);
         lateness += SMOOTHING * (latest - lateness);
-        secondsSinceRaise += seconds;
-        // The load may come long after the figure has been raised.
-        if (percent == FULL && secondsSinceRaise > TRIAL_SECONDS + REMEMBERED_PAUSES * pauseSeconds) {
-            forgetTrials();
+        fullSeconds = percent == FULL ? fullSeconds + seconds : 0;
+        if (fullSeconds > RELAPSE_SECONDS) {
+            forgetRelapses();
         }
-        if (isLate()) {
+        boolean isStarved = cause == Cause.STARVATION;
+        // A starved node's slowest writes miss their limits long before its mean is far above its peers'.
+        if (isStarved ? latest > ON_TIME : isLate()) {
             onTimeSeconds = 0;
-            lateSeconds += seconds * Math.max(0, Math.min(latest, lateness) - 1) / (LATE - 1);
+            lateSeconds +=
+                    seconds * (isStarved ? STARVED_WEIGHT : Math.max(0, Math.min(latest, lateness) - 1) / (LATE - 1));
             if (lateSeconds >= LASTING_SECONDS) {
                 cut(Double.isNaN(carried) ? fraction() : carried, cause);
             }
-            return;
-        }
-        lateSeconds -= Math.clamp(lateSeconds, -seconds, 2 * seconds);
-        // The nearer it is to being late, the slower the trial. The worse of two noisy ratios would make every node
-        // look near.
-        double mean = Arrays.stream(ratios).average().orElse(1);
-        double credit = Math.clamp((ON_TIME - mean) / (ON_TIME - 1), -MOST_CREDIT, MOST_CREDIT);
-        onTimeSeconds += credit * seconds * (isOnTrial() && carried < fraction() - LEAD ? UNTRIED_SECOND : 1);
-        onTimeSeconds = Math.max(-STEP_SECONDS, onTimeSeconds);
-        isSaturated &= !isOnTime() && lateSeconds != 0;
-        double wait = percent == pausePercent ? pauseSeconds : isOnTrial() ? STEP_SECONDS : FIRST_PAUSE_SECONDS;
-        if (percent < FULL && onTimeSeconds >= wait) {
-            secondsSinceRaise = 0;
-            int step = isKnownWeak && lateness > QUICK ? (int) Math.ceil(WARY_STEP * percent) : STEP;
-            // Less than half a step would move nothing.
-            int wanted = percent + step + step / 2 >= FULL ? FULL : percent + step;
-            set(percent < pausePercent ? Math.min(percent + STEP, pausePercent) : wanted, "keeps up");
+        } else {
+            lateSeconds -= Math.clamp(lateSeconds, -seconds, 2 * seconds);
+            isSaturated &= !isOnTime() && lateSeconds != 0;
+            // The worse of two noisy ratios would make every node look nearly late.
+            rise(Arrays.stream(ratios).average().orElse(1), isStarved ? QUICK : ON_TIME, seconds);
         }
     }
 
-    private boolean isOnTrial() {
-        return secondsSinceRaise < TRIAL_SECONDS;
+    /** The nearer its ratio is to the aim, the more slowly. */
+    private void rise(double ratio, double aim, double seconds) {
+        double credit = Math.clamp((aim - ratio) / (ON_TIME - 1), -MOST_CREDIT, MOST_CREDIT);
+        onTimeSeconds = Math.max(-STEP_SECONDS, onTimeSeconds + credit * seconds);
+        if (percent < FULL && onTimeSeconds >= (hasRisen ? STEP_SECONDS : pauseSeconds)) {
+            hasRisen = true;
+            int step = isKnownWeak && lateness > QUICK ? (int) Math.ceil(WARY_STEP * percent) : STEP;
+            // Less than half a step would move nothing.
+            set(percent + step + step / 2 >= FULL ? FULL : percent + step, "keeps up");
+        }
     }
 
     private void cut(double carried, Cause cause) {
@@ -144,32 +138,29 @@ final class NodeCapacity {
         carriedAtCut = carried;
         // What it sheds takes some seconds to show in its delays.
         lateSeconds = -LASTING_SECONDS / 2;
-        if (cause != Cause.ONE_PARTITION) {
-            double shares = cause == Cause.MORE_LOAD ? carried : Math.min(1, carried);
-            lower((int) (stepsBack ? percent / (1 + 2 * WARY_STEP) : HALF * shares), "is later than its peers");
+        double shares = cause == Cause.MORE_LOAD ? carried : Math.min(1, carried);
+        if (cause == Cause.STARVATION) {
+            lower(HALF * shares / 2, "is later than its peers, and short of CPU");
+        } else if (cause != Cause.ONE_PARTITION) {
+            lower(stepsBack ? percent / (1 + 2 * WARY_STEP) : HALF * shares, "is later than its peers");
         }
     }
 
     /** For a second in which it is too slow to be a replica. On its return, a full share might make it as slow as before. */
     void noteFault(String phrase) {
-        lower(isOnTrial() ? percent / 2 : HALF, phrase);
+        lower(hasRisen ? percent / 2.0 : HALF, phrase);
         // That says nothing of where its limit lies.
         isKnownWeak = false;
         suspend();
     }
 
-    private void lower(int most, String reason) {
-        // A node that is only just too weak for its last step may take minutes to show it.
-        boolean hasFailedTrial =
-                isOnTrial() || (percent > Math.max(pausePercent, cutPercent) && (percent < FULL || isKnownWeak));
-        set(Math.min(percent, most), reason);
-        cutPercent = percent;
-        if (hasFailedTrial) {
+    private void lower(double most, String reason) {
+        if (hasRisen) {
+            hasRisen = false;
             isKnownWeak = true;
-            pausePercent = percent;
             pauseSeconds = Math.min(2 * pauseSeconds, LONGEST_PAUSE_SECONDS);
         }
-        secondsSinceRaise = TRIAL_SECONDS;
+        set(Math.min(percent, (int) most), reason);
     }
 
     /** For a second whose delays say nothing about the node's own capacity. */
@@ -191,15 +182,14 @@ final class NodeCapacity {
 
     private void startAfresh(int newPercent, String reason) {
         suspend();
-        forgetTrials();
+        forgetRelapses();
         set(newPercent, reason);
     }
 
-    private void forgetTrials() {
-        secondsSinceRaise = TRIAL_SECONDS;
+    private void forgetRelapses() {
+        hasRisen = false;
         isKnownWeak = false;
-        pausePercent = 0;
-        pauseSeconds = FIRST_PAUSE_SECONDS;
+        pauseSeconds = STEP_SECONDS;
     }
 
     private void set(int wanted, String reason) {

@@ -4,6 +4,7 @@ import static quire.model.metadata.NodeCondition.SLOW_ANSWERS;
 import static quire.model.metadata.NodeCondition.SLOW_READS;
 import static quire.model.metadata.NodeCondition.SLOW_WRITES;
 
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,7 @@ import quire.protocol.NodeReport;
 import quire.protocol.NodeReport.Commits;
 import quire.protocol.NodeReport.Delay;
 import quire.protocol.Vitals;
+import quire.protocol.Vitals.CpuUse;
 import quire.protocol.Vitals.Echoes;
 
 /** One second's reports from all nodes. It compares each node with the others, so that trouble which all share shows in none. */
@@ -53,9 +55,13 @@ final class Readings {
     /** A node that says it keeps freezing has watched that for over a second already, and needs no comparison. */
     private static final double FROZEN_SIGN = 2;
 
+    /** Of its time. With equal loads and cores, engines' waits for a core differ by about half as much. */
+    private static final double STARVED_MARGIN_PERCENT = 20;
+
+    private static final double ABOUT_AS_MUCH_CPU = 1.15;
+
     private static final int LEAST_SAMPLES = 3;
 
-    private final Map<Integer, Delay> acknowledgements = new HashMap<>();
     private final Map<Integer, Map<Integer, Delay>> acknowledgementsByLeader = new HashMap<>();
     private final Map<Integer, Commits> commits = new HashMap<>();
     private final Map<NodePair, Echoes> echoes = new HashMap<>();
@@ -74,7 +80,6 @@ final class Readings {
     void add(int node, NodeReport report, Vitals vitals, long nowNanos) {
         disks.computeIfAbsent(node, _ -> new DiskActivity(nowNanos)).note(vitals, nowNanos);
         for (Delay delay : report.delays()) {
-            acknowledgements.merge(delay.node(), delay, Delay::plus);
             acknowledgementsByLeader
                     .computeIfAbsent(delay.node(), _ -> new HashMap<>())
                     .merge(node, delay, Delay::plus);
@@ -104,7 +109,6 @@ final class Readings {
         disks.keySet().retainAll(topology.nodes().keySet());
         echoes.clear();
         writes.clear();
-        acknowledgements.clear();
         acknowledgementsByLeader.clear();
         commits.clear();
         flushAges.clear();
@@ -115,11 +119,36 @@ final class Readings {
         }
     }
 
-    /** Against the other follower of the same entries, hot ones too. A slow leader or a heavy journal delays both alike. */
+    /**
+     * Against the other follower of the same entries, hot ones too. A slow leader or a heavy journal delays both alike.
+     * What only one of several leaders sees is the doing of their link, which less load on the node wouldn't mend.
+     */
     double ratioAsFollower(int id) {
-        return acknowledgements.get(id) instanceof Delay some && some.entries() >= LEAST_SAMPLES
-                ? ratio((double) some.micros() / some.entries(), (double) some.rivalMicros() / some.entries())
-                : Double.NaN;
+        Collection<Delay> seen =
+                acknowledgementsByLeader.getOrDefault(id, Map.of()).values();
+        Delay all = seen.stream().reduce(new Delay(id, 0, 0, 0), Delay::plus);
+        if (all.entries() < LEAST_SAMPLES) {
+            return Double.NaN;
+        }
+        double[] byLeader = seen.stream().mapToDouble(Readings::ratio).sorted().toArray();
+        return Math.min(ratio(all), byLeader[Math.max(0, byLeader.length - 2)]);
+    }
+
+    /** Whether one of its followers is late, if only for this leader. Its commits then say nothing of the leader itself. */
+    boolean hasLateFollower(int leader) {
+        return acknowledgementsByLeader.entrySet().stream()
+                .anyMatch(follower -> follower.getValue().get(leader) instanceof Delay seen
+                        && (ratio(seen) > NodeCapacity.LATE || ratioAsFollower(follower.getKey()) > NodeCapacity.LATE));
+    }
+
+    /** Whether its engine waits for a core far longer than most, and not because the node's own threads take more than theirs. */
+    boolean isStarved(int id, Topology topology) {
+        List<CpuUse> others = others(latest, id, topology).map(Vitals::cpu).toList();
+        return latest.get(id) instanceof Vitals own
+                && own.cpu().waitedPercent()
+                        > usual(others.stream().mapToDouble(CpuUse::waitedPercent)) + STARVED_MARGIN_PERCENT
+                && own.cpu().usedPercent()
+                        <= ABOUT_AS_MUCH_CPU * quantile(others.stream().mapToDouble(CpuUse::usedPercent), 0.5);
     }
 
     double ratioAsLeader(int id) {
@@ -173,6 +202,10 @@ final class Readings {
     /** A queue that its probes meet too is at its own link, and not further on the way to its clients. */
     boolean isFilledByClients(int id) {
         return filledByClients.contains(id) && longestEchoes.getOrDefault(id, 0.0) > ANSWER_MARGIN_MICROS;
+    }
+
+    private static double ratio(Delay some) {
+        return ratio((double) some.micros() / some.entries(), (double) some.rivalMicros() / some.entries());
     }
 
     private static double ratio(double micros, double othersMicros) {

@@ -37,11 +37,14 @@ final class HotPartitionPlanner {
     /** A partition with this many pieces needs twice the reason to move. */
     private static final double RELUCTANT_PIECES = 8;
 
-    /** The rest of a partition's pieces are kept for moves that it can't do without. */
-    private static final int MOST_PIECES_TO_BALANCE = 28;
+    /**
+     * Beyond so many pieces, the patience doubles with every two. A partition that is moved as often as that allows takes two weeks
+     * to use up its pieces, and moves meanwhile for any trouble that lasts.
+     */
+    private static final int FREE_PIECES = 20;
 
-    /** A saturated node may use most of those. */
-    private static final int MOST_PIECES_TO_SHED = 48;
+    /** The rest of a partition's pieces are kept for moves that it can't do without. */
+    private static final int MOST_PIECES = Piece.MAX_PIECES - 8;
 
     /** Journals that are tried for one partition, where the coolest may not do. */
     private static final int MOST_TRIED = 24;
@@ -50,7 +53,7 @@ final class HotPartitionPlanner {
 
     record Choice(Located partition, int to) {}
 
-    /** A partition that was worth moving a second ago. */
+    /** A partition that has lately been worth moving. */
     private record Candidate(int seconds, long cost) {}
 
     private Map<Long, Candidate> candidates = Map.of();
@@ -110,20 +113,20 @@ final class HotPartitionPlanner {
         List<Located> movable = new ArrayList<>();
         for (Located one : hot) {
             JournalRow from = topology.journal(one.journal());
-            double worth = mayMove(one, from, loads)
+            double worth = mayMove(one, from)
                     ? worth(one, from, targetFor(one, from, targets, coolest, underused, loads), loads)
                     : 0;
-            if (worth > 1) {
-                long id = one.partition().partitionId();
-                int seconds = (int) Math.min(worth, MOST_URGENCY);
-                if (before.get(id) instanceof Candidate earlier
-                        && Math.abs(one.cost() - earlier.cost()) < STEADY * earlier.cost()) {
-                    seconds += earlier.seconds();
-                }
+            long id = one.partition().partitionId();
+            Candidate earlier = before.getOrDefault(id, new Candidate(0, one.cost()));
+            boolean isSteady = Math.abs(one.cost() - earlier.cost()) < STEADY * earlier.cost();
+            // One doubtful second undoes the usual wait, but not a long one.
+            int seconds = worth > 1 && isSteady ? earlier.seconds() : Math.max(0, earlier.seconds() - PATIENCE_SECONDS);
+            seconds += worth > 1 ? (int) Math.min(worth, MOST_URGENCY) : 0;
+            if (seconds > 0) {
                 candidates.put(id, new Candidate(seconds, one.cost()));
-                if (seconds >= PATIENCE_SECONDS) {
-                    movable.add(one);
-                }
+            }
+            if (worth > 1 && seconds >= patienceFor(one, loads.hasSaturatedNode(from))) {
+                movable.add(one);
             }
         }
         List<Choice> choices = new ArrayList<>();
@@ -137,11 +140,17 @@ final class HotPartitionPlanner {
         return choices;
     }
 
-    private static boolean mayMove(Located one, JournalRow from, NodeLoads loads) {
-        return from.kind() == JournalKind.HOT
-                && one.rested()
-                && one.partition().pieces()
-                        < (loads.hasSaturatedNode(from) ? MOST_PIECES_TO_SHED : MOST_PIECES_TO_BALANCE);
+    private static boolean mayMove(Located one, JournalRow from) {
+        return from.kind() == JournalKind.HOT && one.rested() && one.partition().pieces() < MOST_PIECES;
+    }
+
+    /** A node is called saturated only once it has been late for a while, so its first partitions needn't wait again. */
+    private static double patienceFor(Located one, boolean relievesSaturatedNode) {
+        int scarcity = one.partition().pieces() - FREE_PIECES;
+        if (scarcity <= 0) {
+            return relievesSaturatedNode ? MOST_URGENCY : PATIENCE_SECONDS;
+        }
+        return PATIENCE_SECONDS * Math.pow(2, scarcity / 2.0);
     }
 
     private @Nullable Choice best(

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import quire.model.Ticks;
@@ -33,20 +32,22 @@ final class LoadReports {
     /**
      * A hot partition, and the journal that it is in or on its way to.
      *
-     * @param cost what its producers offer a second, as far as that is known
      * @param arriving whether a move is under way, or too fresh to have been measured
      * @param rested whether it has stayed put for a while
      * @param pinned whether it must keep its leader
      */
-    record Located(HotPartition partition, long cost, int journal, boolean arriving, boolean rested, boolean pinned) {}
+    record Located(HotPartition partition, int journal, boolean arriving, boolean rested, boolean pinned) {
+        long cost() {
+            return partition.costPerSecond();
+        }
+    }
 
-    private record Requested(HotPartition partition, long cost, int to, long tick) {}
+    private record Requested(HotPartition partition, int to, long tick) {}
 
     private final Catalog catalog;
     private final LongPredicate isPinned;
     private final Map<Integer, Load> byJournal = new TreeMap<>();
     private final Map<Long, Requested> requested = new HashMap<>();
-    private final Demand demand = new Demand();
     private long tick;
 
     LoadReports(Catalog catalog, LongPredicate isPinned) {
@@ -69,12 +70,7 @@ final class LoadReports {
     }
 
     void requested(Located moved, int to) {
-        requested.put(moved.partition().partitionId(), new Requested(moved.partition(), moved.cost(), to, tick));
-    }
-
-    /** Called once a second. */
-    void measureDemand(IntPredicate isHeldBack) {
-        demand.measure(byJournal.values(), isHeldBack);
+        requested.put(moved.partition().partitionId(), new Requested(moved.partition(), to, tick));
     }
 
     boolean hasHotPartitionInQuietJournal(Topology topology) {
@@ -105,12 +101,7 @@ final class LoadReports {
                 if (!awaited && currentRoute(partition.partitionId(), partition.piece()) != null) {
                     measured.add(partition.partitionId());
                     located.add(new Located(
-                            partition,
-                            demand.of(partition, load.journal()),
-                            load.journal(),
-                            false,
-                            move == null,
-                            isPinned.test(partition.partitionId())));
+                            partition, load.journal(), false, move == null, isPinned.test(partition.partitionId())));
                 }
             }
         }
@@ -120,7 +111,7 @@ final class LoadReports {
                     && tick - move.tick() < MEASURED_TICKS
                     && catalog.routeOf(id) instanceof Route route) {
                 int journal = route.piece() == move.partition().piece() ? move.to() : route.journal();
-                located.add(new Located(move.partition(), move.cost(), journal, true, false, isPinned.test(id)));
+                located.add(new Located(move.partition(), journal, true, false, isPinned.test(id)));
             }
         }
         return located;

@@ -107,7 +107,6 @@ public final class MovePolicy implements BalancingPolicy {
                 .mapToLong(row -> reports.totalCost(row.id()))
                 .average()
                 .orElse(0);
-        reports.measureDemand(journal -> isHeldBack(topology.journal(journal)));
         List<Located> hot = reports.hotPartitions();
         NodeLoads loads = loads(hot, topology);
         crowdedByPins = loads.crowdedByPins(hot);
@@ -136,10 +135,6 @@ public final class MovePolicy implements BalancingPolicy {
         List<Choice> choices = planner.rebalance(hot, targets, loads, topology, calm);
         request(choices, "to relieve a node");
         sendHome(topology);
-    }
-
-    private boolean isHeldBack(JournalRow row) {
-        return row.replicas().stream().anyMatch(capacities::isLate);
     }
 
     @Override

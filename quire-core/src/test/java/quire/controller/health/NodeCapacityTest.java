@@ -39,15 +39,23 @@ class NodeCapacityTest {
     }
 
     @Test
-    void aPassingFaultDoesNotCostAWeakNodeItsLongPause() {
-        failedTrialsIn(3600);
-        double usual = capacity.fraction();
+    void aStarvedNodeThatIsALittleLateIsCutToAQuarterInThreeSecondsAndRisesOnlyOnceItHasItsCoresBack() {
+        run(2, 1.4, Cause.STARVATION);
+        assertThat(capacity.fraction()).isEqualTo(1);
+        run(1, 1.4, Cause.STARVATION);
+        run(60, 1.05, Cause.STARVATION);
+        assertThat(capacity.strain(false)).isEqualTo(new Strain(NodeHealth.LIMITED, 75));
 
-        run(30, 4);
-        assertThat(capacity.fraction()).isLessThan(usual / 2);
         run(20, 1);
 
-        assertThat(capacity.fraction()).isEqualTo(usual);
+        assertThat(capacity.strain(false)).isEqualTo(Strain.NONE);
+    }
+
+    @Test
+    void aStarvedNodeThatIsOnTimeKeepsItsShare() {
+        run(60, 1.1, Cause.STARVATION);
+
+        assertThat(capacity.strain(false)).isEqualTo(Strain.NONE);
     }
 
     @Test
@@ -73,8 +81,12 @@ class NodeCapacityTest {
     }
 
     private void run(int seconds, double ratio) {
+        run(seconds, ratio, Cause.WEAKNESS);
+    }
+
+    private void run(int seconds, double ratio, Cause cause) {
         for (int second = 0; second < seconds; second++) {
-            capacity.observe(new double[] {ratio}, 1, capacity.fraction(), Cause.WEAKNESS);
+            capacity.observe(new double[] {ratio}, 1, capacity.fraction(), cause);
         }
     }
 }
