@@ -9,6 +9,6 @@
 
 **Fix.** Both go by each partition's own number.
 
-**Test.** `UnwrittenPartitionsTest.anAddedPartitionWhoseMessagesExpired…`.
+**Test.** `SoundRestoresTest.anAddedPartition…`.
 
 **Cost.** None.

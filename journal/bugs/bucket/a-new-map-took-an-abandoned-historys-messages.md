@@ -24,6 +24,7 @@ If its extent goes further, the batches before that point are copied into a new 
 
 That fix still guessed that whatever this history's objects left open was shared. If the bucket had also lost an object of the new history, the other's messages stood in for it. And after a later accepted loss all earlier epochs counted alike,
 so the other's objects could displace sound ones with nothing lost but a run.
+An independent test then showed it with no fault at all: a cluster that went back twice got the first abandoned history's messages, since both histories' objects passed for shared.
 
 Each object now begins with the numbers and random ids of its log's last 256 epochs (`Ancestry`). The last that both logs have is the last that they share, and a batch's stamp tells its epoch. A later batch is never used for a piece that this history has written since,
 neither in a new map nor to mend a damaged object.

@@ -10,7 +10,6 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quire.model.metadata.AdminCommand;
 
 /** No backup has a piece of a partition that was never written, nor of one that came and went between two backups. */
 class UnwrittenPartitionsTest extends RestoreStory {
@@ -48,17 +47,6 @@ class UnwrittenPartitionsTest extends RestoreStory {
                 () -> old.bucketWatch().stateAt(sibling.leader(), birthJournal).partition(first.id()) == null,
                 ofSeconds(60));
         old.runFor(ofMillis(2 * PERIOD_MILLIS));
-
-        assertThat(restoreAcceptingLosses().missing()).isEmpty();
-    }
-
-    @Test
-    void anAddedPartitionWhoseMessagesExpiredLongAgoIsNotBlamedForAnothersExpiry() {
-        SimulatedPartition busy = old.createTopic("shop.orders", 1, Map.of("retention.ms", "15000"))
-                .getFirst();
-        old.administer(new AdminCommand.GrowTopic(busy.topic().number(), 2));
-        write(old.partitions().getLast());
-        writeFor(40_000, busy);
 
         assertThat(restoreAcceptingLosses().missing()).isEmpty();
     }

@@ -56,6 +56,7 @@ final class RemovalSearch {
     private final RestoredPartitions partitions;
     private final UnexplainedStarts unexplained;
     private final VanishedPieces vanished;
+    private final long untieredMillis;
     private final LongAccumulator firstBackupMillis = new LongAccumulator(Math::min, Long.MAX_VALUE);
 
     /** By topic number, the wall time of the latest removal that a manifest lists. */
@@ -69,7 +70,9 @@ final class RemovalSearch {
 
     private long lastBackupMillis;
 
-    RemovalSearch(SavedTopics topics, SavedObjects objects, RestoredPartitions partitions) {
+    /** @param untieredMillis an ordinary topic that keeps its messages no longer isn't backed up, and a restore says so */
+    RemovalSearch(SavedTopics topics, SavedObjects objects, RestoredPartitions partitions, long untieredMillis) {
+        this.untieredMillis = untieredMillis;
         this.topics = topics;
         this.objects = objects;
         this.partitions = partitions;
@@ -115,7 +118,12 @@ final class RemovalSearch {
     }
 
     private boolean mayHaveRemovals(long topicNumber, long statedMillis) {
-        return Math.max(unlistedMillis, removedMillis.getOrDefault(topicNumber, 0L)) > statedMillis;
+        return Math.max(unlistedMillis, removedMillis.getOrDefault(topicNumber, 0L)) > statedMillis
+            && isVouchedFor(topicNumber);
+    }
+
+    private boolean isVouchedFor(long topicNumber) {
+        return !(topics.atFirst(topicNumber) instanceof Kept kept) || kept.compacts() || kept.millis() > untieredMillis;
     }
 
     CompletableFuture<Void> compare(Found<Manifest> earlier, Series series, long statedMillis) {
@@ -237,7 +245,7 @@ final class RemovalSearch {
                 note(number, Cause.TOPIC_DELETED);
             }
         });
-        vanished.topicNumbers(statedMillis, lastBackupMillis).forEach(this::noteGone);
+        vanished.topicNumbers(statedMillis, lastBackupMillis).filter(this::isVouchedFor).forEach(this::noteGone);
         if (!vanished.areAllListedSince(statedMillis)) {
             onManifestsMissing();
         }

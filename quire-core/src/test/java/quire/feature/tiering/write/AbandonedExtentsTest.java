@@ -4,6 +4,7 @@ import static java.time.Duration.ofDays;
 import static java.time.Duration.ofHours;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,6 +98,7 @@ class AbandonedExtentsTest {
         leader.runFor(ofHours(2));
         other.runFor(ofHours(2));
         leader.beginEpoch(20);
+        leader.runFor(ofHours(1));
         other.beginEpoch(99);
         for (int i = 0; i < 4; i++) {
             other.write(piece, 100);
@@ -125,6 +127,22 @@ class AbandonedExtentsTest {
         loseTheMapAnd(leader.extentsOf(piece).getLast());
 
         assertThat(leader.extentsOf(piece)).noneMatch(extent -> extent.span().endOffset() > 5);
+    }
+
+    @Test
+    void afterASecondReturnTheFirstAbandonedHistoryGivesNothingThatOnlyTheSecondShares() {
+        partAfterFiveMessages();
+        writeAndEvict(2);
+        var second = new TreeMap<>(leader.state.latestEpochIds(Ancestry.MAX_EPOCHS));
+        second.put(3, 77L);
+        var merged = new ObjectWriter(new ObjectName(1, 0, 3, 77, 0), 1 << 10).descendingFrom(new Ancestry(second));
+        leader.batchesOf(piece).forEach(batch -> merged.add(leader.extentsOf(piece).getFirst().piece(), batch));
+        var _ = merged.finish().store(leader.service.bucket);
+        leader.beginEpoch(30);
+
+        loseTheMapAnd(leader.extentsOf(piece).toArray(Extent[]::new));
+
+        leader.assertAllIsInTheBucket(piece);
     }
 
     @ParameterizedTest
