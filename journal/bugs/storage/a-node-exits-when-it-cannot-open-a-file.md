@@ -1,10 +1,16 @@
-# A node exits when it can't open a file
-<!-- index: Storage | open: a shortage of the machine's file handles stops the store -->
+# A node exited when it couldn't open a file
+<!-- index: Storage | a shortage of file handles stopped the store, which now waits for one -->
 
 **Found by** an independent test of the core, which made `openat` fail with ENFILE for 5 s. The node exited with "the disk failed", in 4 runs of 4. Nothing was lost, and it caught up when it was started again.
 
-**Cause.** The store stops at any failure to write but a full disk, since it can't tell what state the step has left.
+**Cause.** The store stopped at any failure to write but a full disk, since it can't tell what state the step has left.
 
-**Not fixed, and no fix was tried.** Only the message was mended, so that it doesn't blame a sound disk. A step that fails to *open* has changed nothing, so it could wait and repeat as for a full disk. Java gives the cause only as text in the user's language.
+**Fix.** A call that fails to *open* has changed nothing, so it is repeated for up to a minute (`PatientDisk`). To the rest of the store the disk is only slow, which it already copes with.
+Treating it as a full disk would have needed a case in each of a dozen steps, and would have told operators to add space.
 
-**Test.** `OutOfDescriptorsTest.aRunningStoreOutlastsABriefShortage`, which is expected to fail.
+**Test.** `OutOfDescriptorsTest.aRunningStoreOutlastsABriefShortage`.
+
+**Cost.** Reads wait too, where they used to fail.
+
+**What stays.** Java gives the cause only as text, so a node whose system speaks another language still exits. So does one that waits for over a minute, since the shortage may be its own.
+A controller's log is opened by Ratis, which doesn't wait.

@@ -18,7 +18,8 @@ class SoundRestoresTest extends RestoreStory {
             SimulatedCluster.withNodes(3).seed(1).bucket(LONG_ON_DISK).start();
 
     private SimulatedPartition createKeeping(long millis) {
-        return old.createTopic("shop.orders", 1, Map.of("retention.ms", "" + millis)).getFirst();
+        return old.createTopic("shop.orders", 1, Map.of("retention.ms", "" + millis))
+                .getFirst();
     }
 
     private List<String> missing() {

@@ -42,6 +42,9 @@ public interface Disk extends AutoCloseable {
 
     long freeBytes() throws IOException;
 
+    /** Blocks for a moment, before a call that has failed is made again. A disk that takes no real time needn't. */
+    default void pause() throws IOException {}
+
     @Override
     void close();
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
@@ -24,6 +25,8 @@ public final class FileDisk implements Disk {
     private static final String LOCK = "lock";
     /** The JDK copies heap buffers through a direct one of the same size, which each thread then keeps. */
     private static final int MAX_HEAP_TRANSFER_BYTES = 256 << 10;
+
+    private static final int PAUSE_MILLIS = 50;
 
     private final Path directory;
     private final FileStore volume;
@@ -187,6 +190,16 @@ public final class FileDisk implements Disk {
     @Override
     public long freeBytes() throws IOException {
         return volume.getUsableSpace();
+    }
+
+    @Override
+    public void pause() throws IOException {
+        try {
+            Thread.sleep(PAUSE_MILLIS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ClosedByInterruptException();
+        }
     }
 
     @Override

@@ -12,7 +12,8 @@ import quire.storage.StoreConfig;
  * A disk with space put by, in files of zeros. When a write finds the disk full, whoever filled it, they are given up
  * one by one, so that retention can still be recorded and rewriting can still free more than it takes.
  *
- * <p>An open store reaches its disk only through this, so it is also where reads get past {@link BadSectors}.
+ * <p>An open store reaches its disk only through this, so it is also where reads get past {@link BadSectors}, and calls
+ * {@linkplain PatientDisk wait for file handles}.
  */
 public final class ReservedSpaceDisk implements Disk {
     private static final String PREFIX = "reserve-";
@@ -41,7 +42,7 @@ public final class ReservedSpaceDisk implements Disk {
     /** @param isForCheckpoint given a file's name, says whether a checkpoint needs it written */
     public ReservedSpaceDisk(
             Disk disk, StoreConfig config, SortedMap<String, Long> listing, Predicate<String> isForCheckpoint) {
-        this.disk = disk;
+        this.disk = new PatientDisk(disk);
         this.isForCheckpoint = isForCheckpoint;
         this.pieceBytes = config.reservePieceBytes();
         while (listing.getOrDefault(PREFIX + pieces, 0L) >= pieceBytes) {

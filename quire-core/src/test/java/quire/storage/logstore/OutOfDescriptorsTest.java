@@ -8,7 +8,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.storage.StoreConfig;
 import quire.storage.disk.SimulatedDisk;
 
@@ -21,9 +20,19 @@ class OutOfDescriptorsTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void aRunningStoreLosesNothing(long seed) throws IOException {
+        checkThatNothingIsLost(seed, 100);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void norDoesOneThatGivesUpWaiting(long seed) throws IOException {
+        checkThatNothingIsLost(seed, 1300);
+    }
+
+    private static void checkThatNothingIsLost(long seed, int longShortage) throws IOException {
         Workload workload = new Workload(seed);
         for (int life = 0; life < 6; life++) {
-            workload.disk().refuseOpens(workload.random.nextInt(1500), life % 2 == 0 ? 1 : 100);
+            workload.disk().refuseOpens(workload.random.nextInt(1500), life % 2 == 0 ? 1 : longShortage);
             try {
                 workload.run(400);
             } catch (FileSystemException failedRead) {
@@ -61,7 +70,6 @@ class OutOfDescriptorsTest {
     }
 
     @Test
-    @ExpectedToFail("The store stops when it can't open a file, as at any other failure of its disk")
     void aRunningStoreOutlastsABriefShortage() throws IOException {
         Workload workload = new Workload(1);
         for (int shortage = 0; shortage < 20; shortage++) {

@@ -119,7 +119,7 @@ final class RemovalSearch {
 
     private boolean mayHaveRemovals(long topicNumber, long statedMillis) {
         return Math.max(unlistedMillis, removedMillis.getOrDefault(topicNumber, 0L)) > statedMillis
-            && isVouchedFor(topicNumber);
+                && isVouchedFor(topicNumber);
     }
 
     private boolean isVouchedFor(long topicNumber) {
@@ -245,7 +245,9 @@ final class RemovalSearch {
                 note(number, Cause.TOPIC_DELETED);
             }
         });
-        vanished.topicNumbers(statedMillis, lastBackupMillis).filter(this::isVouchedFor).forEach(this::noteGone);
+        vanished.topicNumbers(statedMillis, lastBackupMillis)
+                .filter(this::isVouchedFor)
+                .forEach(this::noteGone);
         if (!vanished.areAllListedSince(statedMillis)) {
             onManifestsMissing();
         }

@@ -97,7 +97,8 @@ final class RestorePlanner {
         this.objects =
                 new SavedObjects(bucket, place, clusterId, catalog.restoration().sources());
         this.partitions = new RestoredPartitions(topics);
-        this.removals = new RemovalSearch(topics, objects, partitions, bucket.settings().longestUntieredMillis());
+        this.removals =
+                new RemovalSearch(topics, objects, partitions, bucket.settings().longestUntieredMillis());
     }
 
     private RestorePlan plan() {

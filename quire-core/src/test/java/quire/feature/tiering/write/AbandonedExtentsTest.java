@@ -136,7 +136,8 @@ class AbandonedExtentsTest {
         var second = new TreeMap<>(leader.state.latestEpochIds(Ancestry.MAX_EPOCHS));
         second.put(3, 77L);
         var merged = new ObjectWriter(new ObjectName(1, 0, 3, 77, 0), 1 << 10).descendingFrom(new Ancestry(second));
-        leader.batchesOf(piece).forEach(batch -> merged.add(leader.extentsOf(piece).getFirst().piece(), batch));
+        leader.batchesOf(piece)
+                .forEach(batch -> merged.add(leader.extentsOf(piece).getFirst().piece(), batch));
         var _ = merged.finish().store(leader.service.bucket);
         leader.beginEpoch(30);
 
