@@ -12,7 +12,8 @@ import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.controller.health.NodeCapacity.Cause;
+import quire.flow.NodeCapacity;
+import quire.flow.NodeCapacity.Cause;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.model.metadata.NodeCondition;
@@ -42,9 +43,6 @@ public final class CapacityTable {
     private final Readings readings;
     private final Map<Integer, NodeCapacity> capacities = new HashMap<>();
     private final Map<Integer, Member> members = new HashMap<>();
-
-    /** Those that were late with their own commits in the last second. */
-    private final Set<Integer> lateLeaders = new HashSet<>();
 
     /** Those that are full with the rest of the cluster. */
     private final Set<Integer> full = new HashSet<>();
@@ -87,11 +85,6 @@ public final class CapacityTable {
         return capacities.get(node) instanceof NodeCapacity capacity && capacity.isSaturated();
     }
 
-    /** Whether its commits kept pace with its peers' in the last second. Unlike the verdict, this makes no allowance for a new process. */
-    public boolean keepsUpAsLeader(int node) {
-        return !lateLeaders.contains(node);
-    }
-
     /** Whether hardly a node has room, so that moving load would only add work. */
     public boolean isClusterFull() {
         return drainingSeconds > 0;
@@ -122,10 +115,6 @@ public final class CapacityTable {
             double seconds) {
         capacities.keySet().retainAll(topology.nodes().keySet());
         members.keySet().retainAll(topology.nodes().keySet());
-        lateLeaders.clear();
-        topology.nodes().keySet().stream()
-                .filter(id -> readings.ratioAsLeader(id) > NodeCapacity.LATE)
-                .forEach(lateLeaders::add);
         reviewCluster(topology, areMostHoldingBack(topology), seconds);
         for (NodeInfo node : topology.nodes().values()) {
             review(
@@ -199,7 +188,7 @@ public final class CapacityTable {
             Arrays.setAll(ratios, index -> Math.min(ratios[index], NodeCapacity.ON_TIME));
         }
         // Cold code, and work that it does for another node or to become a replica, will pass by themselves.
-        if (Arrays.stream(ratios).anyMatch(ratio -> ratio > NodeCapacity.LATE)
+        if ((isStarved || Arrays.stream(ratios).anyMatch(ratio -> ratio > NodeCapacity.LATE))
                 && (readings.isWarmingUp(id) || hasPassingWork(id, held))) {
             capacity.suspend();
         } else {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import quire.flow.NodeCapacity;
 import quire.model.Ticks;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeCondition;

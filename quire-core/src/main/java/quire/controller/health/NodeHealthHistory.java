@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import quire.flow.Relapses;
 import quire.model.metadata.NodeCondition;
 
 /** The evidence against one node as it builds up over the seconds, and how long the node must do well once demoted. */
@@ -18,7 +19,6 @@ final class NodeHealthHistory {
 
     private static final int FIRST_STAY_SECONDS = 5;
     private static final int LONGEST_STAY_SECONDS = 320;
-    private static final int RELAPSE_SECONDS = 60;
     private static final int SHEDDING_SECONDS = 20;
     private static final int SETBACK_SECONDS = 3;
     private static final int RECENT_SECONDS = 4;
@@ -34,11 +34,10 @@ final class NodeHealthHistory {
     private static final double SMOOTHING = 0.15;
 
     private final Map<NodeCondition, Double> evidence = new EnumMap<>(NodeCondition.class);
+    private final Relapses relapses = new Relapses(FIRST_STAY_SECONDS, LONGEST_STAY_SECONDS);
     private NodeCondition condition;
-    private int staySeconds = FIRST_STAY_SECONDS;
     private double wellSeconds;
     private double demotedSeconds;
-    private double secondsSinceReturn = RELAPSE_SECONDS;
     private long lastCarried = Long.MAX_VALUE;
     private long carriedBytes;
     private boolean cameWithLoad;
@@ -61,11 +60,9 @@ final class NodeHealthHistory {
             return;
         }
         if (condition == HEALTHY) {
-            staySeconds = secondsSinceReturn < RELAPSE_SECONDS
-                    ? Math.min(2 * staySeconds, LONGEST_STAY_SECONDS)
-                    : FIRST_STAY_SECONDS;
+            relapses.noteFailure();
         } else if (committed == HEALTHY) {
-            secondsSinceReturn = 0;
+            relapses.noteReturn();
             forget();
         }
         condition = committed;
@@ -117,7 +114,9 @@ final class NodeHealthHistory {
         } else {
             wellSeconds = condition == HEALTHY ? 0 : Math.max(0, wellSeconds - SETBACK_SECONDS);
         }
-        secondsSinceReturn += seconds;
+        if (condition == HEALTHY) {
+            relapses.noteRestoredFor(seconds);
+        }
         demotedSeconds = condition == HEALTHY ? 0 : demotedSeconds + seconds;
     }
 
@@ -149,7 +148,7 @@ final class NodeHealthHistory {
             return present;
         }
         if (ailment == HEALTHY) {
-            return wellSeconds >= staySeconds ? HEALTHY : condition;
+            return wellSeconds >= relapses.waitSeconds() ? HEALTHY : condition;
         }
         return ailment.compareTo(condition) > 0 ? ailment : condition;
     }

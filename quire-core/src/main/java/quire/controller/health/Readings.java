@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
+import quire.flow.NodeCapacity;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.NodeCondition;
 import quire.model.metadata.NodeInfo;
@@ -30,8 +31,9 @@ final class Readings {
     /** A delay begins to count at this multiple of the others', plus its margin, and counts fully at twice the margin. */
     private static final double FAR_WORSE = 4;
 
-    private static final double ANSWER_MARGIN_MICROS = 15_000;
-    private static final double WRITE_MARGIN_MICROS = 15_000;
+    /** For all that a commit waits for: answers and flushes. */
+    private static final double COMMIT_MARGIN_MICROS = 15_000;
+
     private static final double READ_MARGIN_MICROS = 50_000;
     private static final double FLUSH_AGE_MARGIN_MICROS = 200_000;
     private static final double STALL_MARGIN_MICROS = 1_500_000;
@@ -201,7 +203,7 @@ final class Readings {
 
     /** A queue that its probes meet too is at its own link, and not further on the way to its clients. */
     boolean isFilledByClients(int id) {
-        return filledByClients.contains(id) && longestEchoes.getOrDefault(id, 0.0) > ANSWER_MARGIN_MICROS;
+        return filledByClients.contains(id) && longestEchoes.getOrDefault(id, 0.0) > COMMIT_MARGIN_MICROS;
     }
 
     private static double ratio(Delay some) {
@@ -215,7 +217,7 @@ final class Readings {
     boolean hasSlowDisk(int id, Topology topology) {
         double usualMicros = usual(others(latest, id, topology).mapToDouble(Vitals::flushMicros));
         return latest.get(id) instanceof Vitals own
-                && own.flushMicros() > FAR_WORSE * usualMicros + WRITE_MARGIN_MICROS;
+                && own.flushMicros() > FAR_WORSE * usualMicros + COMMIT_MARGIN_MICROS;
     }
 
     /** Of those that it has lately reported. */
@@ -263,7 +265,7 @@ final class Readings {
                     scale.sign(
                             witnessed[witnessed.length - 2],
                             usual(roundTrips(link -> !link.touches(id))),
-                            ANSWER_MARGIN_MICROS));
+                            COMMIT_MARGIN_MICROS));
         }
         if (writes.get(id) instanceof Delay delay) {
             signs.put(
@@ -271,7 +273,7 @@ final class Readings {
                     scale.sign(
                             (double) delay.micros() / delay.entries(),
                             (double) delay.rivalMicros() / delay.entries(),
-                            WRITE_MARGIN_MICROS));
+                            COMMIT_MARGIN_MICROS));
         }
         // Against the worst, since most disks may be idle. No flush under way is no sign of health.
         double stuckFlush = scale.sign(

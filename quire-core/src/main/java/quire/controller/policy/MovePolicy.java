@@ -137,11 +137,6 @@ public final class MovePolicy implements BalancingPolicy {
         sendHome(topology);
     }
 
-    @Override
-    public boolean keepsUpAsLeader(int node) {
-        return capacities.keepsUpAsLeader(node);
-    }
-
     private void sendHome(Topology topology) {
         keptUntil.values().removeIf(until -> until <= tick);
         returns.forgetOld(tick);

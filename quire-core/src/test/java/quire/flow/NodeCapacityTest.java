@@ -1,9 +1,9 @@
-package quire.controller.health;
+package quire.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import quire.controller.health.NodeCapacity.Cause;
+import quire.flow.NodeCapacity.Cause;
 import quire.model.metadata.NodeHealth;
 import quire.model.metadata.Strain;
 

@@ -1,4 +1,4 @@
-package quire.controller.health;
+package quire.flow;
 
 import java.util.Arrays;
 import org.slf4j.Logger;
@@ -12,13 +12,13 @@ import quire.model.metadata.Strain;
  * In between, the figure stays, so a node that is simply weaker settles where it is neither. Each relapse doubles the pause
  * before the next rise, because rises and cuts move partitions. See journal/decisions/no-sound-node-is-cut.md.
  */
-final class NodeCapacity {
+public final class NodeCapacity {
     private static final Logger LOG = LoggerFactory.getLogger(NodeCapacity.class);
 
     /** Multiples of what its peers take. No second counts for more than the last, so that one pause is never enough. */
-    static final double ON_TIME = 1.2;
+    public static final double ON_TIME = 1.2;
 
-    static final double LATE = 1.75;
+    public static final double LATE = 1.75;
     private static final double FAR_LATER = 2.5;
     private static final double LATEST = 4;
 
@@ -43,14 +43,11 @@ final class NodeCapacity {
     private static final double STEP_SECONDS = 2;
     private static final double LONGEST_PAUSE_SECONDS = 3600;
 
-    /** After so long with a full share, the node's next trouble is a new one. */
-    private static final double RELAPSE_SECONDS = 60;
-
     /** A node that still carries so much of what it did at the last cut has been unable to shed. */
     private static final double UNSHED = 0.85;
 
     /** What a node's lateness would be put down to. */
-    enum Cause {
+    public enum Cause {
         /** It has been on time with as much load, so it manages less than a share now. */
         WEAKNESS,
         /** Something else takes its cores. Its quiet tenants then need most of what is left, and it manages a quarter. */
@@ -62,6 +59,7 @@ final class NodeCapacity {
     }
 
     private final int node;
+    private final Relapses relapses = new Relapses(STEP_SECONDS, LONGEST_PAUSE_SECONDS);
     private int percent;
     private boolean isSaturated;
     private boolean isStuck;
@@ -70,19 +68,12 @@ final class NodeCapacity {
     private double lateness = 1;
     private double lateSeconds;
     private double onTimeSeconds;
-    private double fullSeconds;
-
-    /** Since the last cut, so that the next would be a relapse. */
-    private boolean hasRisen;
 
     /** It has relapsed, or may have under an earlier controller. */
     private boolean isKnownWeak;
 
-    /** For which it must be on time after a cut. */
-    private double pauseSeconds = STEP_SECONDS;
-
     /** @param known from the node's row, so that a new controller goes on where the last one was */
-    NodeCapacity(int node, Strain known) {
+    public NodeCapacity(int node, Strain known) {
         this.node = node;
         this.percent = Math.clamp(known.capacityPercent(), LEAST, FULL);
         this.isKnownWeak = percent < FULL;
@@ -94,12 +85,12 @@ final class NodeCapacity {
      * @param ratios of its delays to its peers'. There are none if it had nothing to do, which counts as good news
      * @param carried its load in shares, or NaN if the cluster has too little to speak of shares
      */
-    void observe(double[] ratios, double seconds, double carried, Cause cause) {
+    public void observe(double[] ratios, double seconds, double carried, Cause cause) {
         double latest = Math.min(Arrays.stream(ratios).max().orElse(1), LATEST);
         lateness += SMOOTHING * (latest - lateness);
-        fullSeconds = percent == FULL ? fullSeconds + seconds : 0;
-        if (fullSeconds > RELAPSE_SECONDS) {
-            forgetRelapses();
+        if (percent == FULL) {
+            relapses.noteRestoredFor(seconds);
+            isKnownWeak &= relapses.hasReturned();
         }
         boolean isStarved = cause == Cause.STARVATION;
         // A starved node's slowest writes miss their limits long before its mean is far above its peers'.
@@ -122,8 +113,8 @@ final class NodeCapacity {
     private void rise(double ratio, double aim, double seconds) {
         double credit = Math.clamp((aim - ratio) / (ON_TIME - 1), -MOST_CREDIT, MOST_CREDIT);
         onTimeSeconds = Math.max(-STEP_SECONDS, onTimeSeconds + credit * seconds);
-        if (percent < FULL && onTimeSeconds >= (hasRisen ? STEP_SECONDS : pauseSeconds)) {
-            hasRisen = true;
+        if (percent < FULL && onTimeSeconds >= (relapses.hasReturned() ? STEP_SECONDS : relapses.waitSeconds())) {
+            relapses.noteReturn();
             int step = isKnownWeak && lateness > QUICK ? (int) Math.ceil(WARY_STEP * percent) : STEP;
             // Less than half a step would move nothing.
             set(percent + step + step / 2 >= FULL ? FULL : percent + step, "keeps up");
@@ -147,24 +138,21 @@ final class NodeCapacity {
     }
 
     /** For a second in which it is too slow to be a replica. On its return, a full share might make it as slow as before. */
-    void noteFault(String phrase) {
-        lower(hasRisen ? percent / 2.0 : HALF, phrase);
+    public void noteFault(String phrase) {
+        lower(relapses.hasReturned() ? percent / 2.0 : HALF, phrase);
         // That says nothing of where its limit lies.
         isKnownWeak = false;
         suspend();
     }
 
     private void lower(double most, String reason) {
-        if (hasRisen) {
-            hasRisen = false;
-            isKnownWeak = true;
-            pauseSeconds = Math.min(2 * pauseSeconds, LONGEST_PAUSE_SECONDS);
-        }
+        isKnownWeak |= relapses.hasReturned();
+        relapses.noteFailure();
         set(Math.min(percent, (int) most), reason);
     }
 
     /** For a second whose delays say nothing about the node's own capacity. */
-    void suspend() {
+    public void suspend() {
         isSaturated = false;
         lateness = 1;
         lateSeconds = 0;
@@ -172,24 +160,19 @@ final class NodeCapacity {
     }
 
     /** A restart may have been the cure. */
-    void noteRestart() {
+    public void noteRestart() {
         startAfresh(Math.max(percent, HALF), "has restarted");
     }
 
-    void reset() {
+    public void reset() {
         startAfresh(FULL, "was reset by an operator");
     }
 
     private void startAfresh(int newPercent, String reason) {
         suspend();
-        forgetRelapses();
-        set(newPercent, reason);
-    }
-
-    private void forgetRelapses() {
-        hasRisen = false;
+        relapses.forgive();
         isKnownWeak = false;
-        pauseSeconds = STEP_SECONDS;
+        set(newPercent, reason);
     }
 
     private void set(int wanted, String reason) {
@@ -201,24 +184,24 @@ final class NodeCapacity {
         }
     }
 
-    double fraction() {
+    public double fraction() {
         return (double) percent / FULL;
     }
 
     /** In the last few seconds, which may not be enough for a verdict. */
-    boolean isLate() {
+    public boolean isLate() {
         return lateness > LATE;
     }
 
-    boolean isOnTime() {
+    public boolean isOnTime() {
         return lateness < ON_TIME;
     }
 
-    boolean isSaturated() {
+    public boolean isSaturated() {
         return isSaturated;
     }
 
-    Strain strain(boolean isClusterFull) {
+    public Strain strain(boolean isClusterFull) {
         NodeHealth health;
         if (isSaturated ? isStuck : isClusterFull) {
             health = NodeHealth.OVERLOADED;
