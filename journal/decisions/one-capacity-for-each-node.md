@@ -103,6 +103,8 @@ With the change, five strikes on cores for which threads waited 47 to 79% of the
 
 ## The rules in 0.4.0
 
+[A later decision](no-sound-node-is-cut.md) changed them.
+
 A sound node has 100%, and every other figure is a measurement (`NodeCapacity`).
 
 | the node | its capacity |
