@@ -19,15 +19,15 @@ record CpuTimes(long ranNanos, long waitedNanos) {
 
     /** Both times together, of an executor's one thread, for any other thread to ask. 0 where the system keeps no such count. */
     static LongSupplier busyNanosOf(Executor thread) {
-        var file = new AtomicReference<Optional<Path>>(Optional.empty());
+        var file = new AtomicReference<Path>();
         thread.execute(() -> {
             try {
-                file.set(Optional.of(OF_THIS_THREAD.toRealPath()));
+                file.set(OF_THIS_THREAD.toRealPath());
             } catch (IOException noCount) {
                 // It stays unknown.
             }
         });
-        return () -> file.get()
+        return () -> Optional.ofNullable(file.get())
                 .flatMap(CpuTimes::read)
                 .map(times -> times.ranNanos + times.waitedNanos)
                 .orElse(0L);
