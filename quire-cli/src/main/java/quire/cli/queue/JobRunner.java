@@ -3,7 +3,7 @@ package quire.cli.queue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.HashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.AcknowledgeType;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -26,15 +26,24 @@ final class JobRunner {
     private final StopRequest stop;
     private volatile @Nullable Job running;
 
-    /** No lock on a message that the next poll brings can have begun before this. */
-    private long lockedAfterNanos = System.nanoTime();
+    private record Position(int partition, long offset) {
+        static Position of(ConsumerRecord<?, ?> message) {
+            return new Position(message.partition(), message.offset());
+        }
+    }
 
-    private long lastPollNanos = lockedAfterNanos;
-    private boolean hasRenewed;
-    private boolean hasRenewedAtFirst;
+    private final long startNanos = System.nanoTime();
 
-    /** When the running job's latest renewal was sent, if that is confirmed. Its length is known only once its message has come back. */
-    private OptionalLong renewedNanos = OptionalLong.empty();
+    /** When the client was last seen to hold no message. It can fetch one more than it was asked for, and keep that while a job runs. */
+    private long drainedNanos = startNanos;
+
+    private boolean mayHoldMore;
+
+    /** The renewals that the last {@link #work} made, and a time before they were sent. */
+    private final Map<Position, Long> renewing = new HashMap<>();
+
+    /** Those that are confirmed, until their messages come back. Only then does the client know their length. */
+    private final Map<Position, Long> renewed = new HashMap<>();
 
     /** Whether a renewal was refused before its command could start. The group may forbid them, and each try then costs a delivery. */
     private boolean wasRefusedAtFirst;
@@ -59,41 +68,48 @@ final class JobRunner {
      */
     int work(Duration wait) throws IOException, InterruptedException {
         long polledNanos = System.nanoTime();
-        ConsumerRecords<byte[], byte[]> messages = worker.poll(wait);
-        Lock lock = lockOf(messages);
-        lastPollNanos = polledNanos;
-        if (messages.isEmpty()
-                && running instanceof Job job
-                && job.lock().untilKill().isNegative()
-                && job.endsWithin(Duration.ZERO)) {
-            running = null;
+        ConsumerRecords<byte[], byte[]> messages = worker.poll(mayHoldMore && renewed.isEmpty() ? Duration.ZERO : wait);
+        var length = Duration.ofMillis(worker.acquisitionLockTimeoutMs().orElse(1000));
+        mayHoldMore = !messages.isEmpty();
+        if (messages.isEmpty()) {
+            onNothing(polledNanos, length);
         }
-        hasRenewed = false;
-        hasRenewedAtFirst = false;
+        renewing.clear();
         int ended = 0;
         for (ConsumerRecord<byte[], byte[]> message : messages) {
-            AcknowledgeType verdict = workOn(message, lock);
+            AcknowledgeType verdict = workOn(message, lockOf(message, length));
             worker.acknowledge(message, verdict);
-            hasRenewed |= running instanceof Job job && job.isFor(message);
-            ended += verdict == AcknowledgeType.RENEW ? 0 : 1;
-        }
-        if (!messages.isEmpty()) {
-            // The next lock is by the coming commit, or by a later fetch.
-            lockedAfterNanos = System.nanoTime();
+            if (verdict == AcknowledgeType.RENEW) {
+                renewing.put(Position.of(message), System.nanoTime());
+            } else {
+                ended++;
+            }
         }
         return ended;
     }
 
-    /** The last poll may have left a fetch under way. That is taken to be recent only where no renewal can settle the doubt. */
-    private Lock lockOf(ConsumerRecords<byte[], byte[]> messages) {
-        var length = Duration.ofMillis(worker.acquisitionLockTimeoutMs().orElse(1000));
-        if (messages.isEmpty()) {
-            return new Lock(lockedAfterNanos, length);
+    /** While a renewed message is yet to come back, the client gives no other. */
+    private void onNothing(long polledNanos, Duration length) throws InterruptedException {
+        if (renewed.isEmpty()) {
+            drainedNanos = polledNanos;
         }
-        long knownAge = lastPollNanos - lockedAfterNanos;
-        var known = new Lock(lastPollNanos - Math.min(knownAge, slowestFetchNanos()), length);
+        renewed.values().removeIf(sentNanos -> polledNanos - sentNanos > length.toNanos());
+        if (running instanceof Job job && job.lock().untilKill().isNegative() && job.endsWithin(Duration.ZERO)) {
+            running = null;
+        }
+    }
+
+    /** A poll that found nothing may have left a fetch under way. That is taken to be recent only where no renewal can settle the doubt. */
+    private Lock lockOf(ConsumerRecord<byte[], byte[]> message, Duration length) {
+        if (renewed.remove(Position.of(message)) instanceof Long sentNanos) {
+            if (running instanceof Job job && job.isFor(message)) {
+                job.onRenewed(sentNanos, length);
+            }
+            return new Lock(sentNanos, length);
+        }
+        var known = new Lock(drainedNanos - Math.min(drainedNanos - startNanos, slowestFetchNanos()), length);
         wasRefusedAtFirst &= known.untilRenewal().isNegative();
-        return mayRenew && !wasRefusedAtFirst ? known : new Lock(lastPollNanos - Math.min(knownAge, 0), length);
+        return mayRenew && !wasRefusedAtFirst ? known : new Lock(drainedNanos, length);
     }
 
     /** From its sending to its answer, in the last half minute or more. {@code Long.MAX_VALUE} if the client doesn't tell. */
@@ -112,15 +128,12 @@ final class JobRunner {
         Job job = running;
         if (job == null) {
             if (mayRenew && !wasRefusedAtFirst && lock.untilRenewal().isNegative() && !stop.hasCome()) {
-                hasRenewedAtFirst = true;
                 return AcknowledgeType.RENEW;
             }
             if (lock.untilStop().isNegative() || stop.hasCome()) {
                 return AcknowledgeType.RELEASE;
             }
             job = start(message, lock);
-        } else if (job.isFor(message) && renewedNanos.isPresent()) {
-            job.onRenewed(renewedNanos.getAsLong(), lock.length());
         }
         if (!job.isFor(message) || (mayRenew && !job.endsWithin(job.lock().untilRenewal()))) {
             return AcknowledgeType.RENEW;
@@ -131,7 +144,6 @@ final class JobRunner {
     private synchronized Job start(ConsumerRecord<byte[], byte[]> message, Lock lock) throws IOException {
         var job = new Job(command, message, MessagePrinter.contentOf(message, json), lock);
         running = job;
-        renewedNanos = OptionalLong.empty();
         if (stop.hasCome()) {
             job.cutShort();
         }
@@ -140,9 +152,7 @@ final class JobRunner {
 
     /** All that the last {@link #work} said has been confirmed. */
     void onConfirmed() {
-        if (hasRenewed) {
-            renewedNanos = OptionalLong.of(lockedAfterNanos);
-        }
+        renewed.putAll(renewing);
     }
 
     /** After a renewal has failed, the message is no longer this worker's, and another will get it. Returns once the command has ended. */
@@ -158,7 +168,7 @@ final class JobRunner {
     }
 
     void onLockLost() {
-        wasRefusedAtFirst |= hasRenewedAtFirst;
+        wasRefusedAtFirst |= running == null && !renewing.isEmpty();
         stopJob();
         if (running instanceof Job job) {
             var _ = finish(job);

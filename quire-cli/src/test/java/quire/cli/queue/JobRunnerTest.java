@@ -104,6 +104,27 @@ class JobRunnerTest {
     }
 
     @Test
+    void aMessageThatLayInTheClientWhileAJobRanIsRenewedBeforeItsCommandStarts(@TempDir Path folder) throws Exception {
+        metrics.addMetric(metrics.metricName("fetch-latency-max", "any"), (Measurable) (_, _) -> 1);
+        worker.subscribe(List.of("jobs"));
+        lockMillis = 6000;
+        try (var stop = new StopRequest()) {
+            var jobs = new JobRunner(worker, "touch " + folder + "/$QUIRE_OFFSET; sleep 2.5", false, true, stop);
+            do {
+                deliver(0);
+                var _ = jobs.work(Duration.ZERO);
+                jobs.onConfirmed();
+            } while (jobs.isBusy());
+            deliver(1);
+
+            assertThat(jobs.work(Duration.ZERO)).isZero();
+
+            assertThat(verdicts).endsWith(AcknowledgeType.RENEW);
+            assertThat(folder.resolve("1")).doesNotExist();
+        }
+    }
+
+    @Test
     void aCommandEndsWithALockThatHasBeenShortened(@TempDir Path folder) throws Exception {
         worker.subscribe(List.of("jobs"));
         lockMillis = 9000;
