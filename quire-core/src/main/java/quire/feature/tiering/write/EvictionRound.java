@@ -38,9 +38,8 @@ final class EvictionRound {
     private static final int MAX_OBJECTS = 256;
 
     /** So that a long backlog frees its space step by step. */
-    private static final int MAX_READ_WHOLE = 16;
+    static final int MAX_READ_WHOLE = 16;
 
-    private static final int WHOLE_READS_AT_ONCE = 2;
     private static final int SMALL_GETS_AT_ONCE = 16;
 
     /** More than this look like an outage. */
@@ -101,15 +100,17 @@ final class EvictionRound {
                         readBack::lastFrameOf))
                 .thenCompose(_ -> checkEach(
                         List.copyOf(toReadWhole),
-                        WHOLE_READS_AT_ONCE,
-                        extents -> term.inTurn(
-                                        Work.PROOF,
-                                        extents.stream()
-                                                .mapToLong(
-                                                        extent -> extent.place().length())
-                                                .sum())
-                                .thenCompose(_ -> readBack.extents(extents))))
+MAX_READ_WHOLE, extents -> readWhole(extents, readBack)))
                 .thenCompose(_ -> due.isEmpty() ? completedFuture(null) : term.bucket.confirmUsable());
+    }
+
+    private CompletableFuture<Void> readWhole(List<Extent> extents, ReadBack readBack) {
+        long bytes = extents.stream().mapToLong(extent -> extent.place().length()).sum();
+        return completedFuture(extents)
+                .thenComposeAsync(
+                        _ -> term.service.wholeReads.run(
+                                () -> term.inTurn(Work.PROOF, bytes).thenCompose(_ -> readBack.extents(extents))),
+                        term.engine);
     }
 
     private CompletableFuture<Void> search(Run run) {

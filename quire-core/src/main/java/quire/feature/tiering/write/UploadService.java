@@ -43,6 +43,10 @@ public final class UploadService implements NodeService {
     final Slots uploads;
     final Slots proofs;
     final Slots checks;
+
+    /** Of eviction. They must keep up with the uploads, though each pauses between its GETs, and a round waits for its last. */
+    final Slots wholeReads;
+
     final Slots samples;
     final Slots mapWrites;
     final Slots passes;
@@ -63,6 +67,7 @@ public final class UploadService implements NodeService {
         this.uploads = new Slots(objectsAtOnce, node.engine());
         this.proofs = new Slots(objectsAtOnce, node.engine());
         this.checks = new Slots(4, node.engine());
+        this.wholeReads = new Slots(Math.min(2 * objectsAtOnce, EvictionRound.MAX_READ_WHOLE), node.engine());
         this.samples = new Slots(1, node.engine());
         this.mapWrites = new Slots(2, node.engine());
         this.passes = new Slots(1, node.engine());
