@@ -66,8 +66,9 @@ final class BackupRhythm {
     void onSaved(long begunMillis, long lackedSinceMillis) {
         unsavedSinceMillis = lackedSinceMillis;
         inheritedMillis = Long.MAX_VALUE;
-        boolean isBehind = lackedSinceMillis < begunMillis - 2 * times.everyMillis();
-        nextSaveMillis = begunMillis + (isBehind ? times.copyingMillis() : times.everyMillis());
+        // The next begins before this one is two periods behind.
+        long leftMillis = 2 * times.everyMillis() - (begunMillis - Math.min(begunMillis, lackedSinceMillis));
+        nextSaveMillis = begunMillis + Math.min(times.everyMillis(), Math.max(times.copyingMillis(), leftMillis));
         trouble = "";
     }
 
