@@ -110,7 +110,8 @@ public final class TierVerifier {
             return completedFuture(Optional.empty());
         }
         long from = Math.max(offset, held.startOffset());
-        long to = Math.max(end, held.localStart());
+        // A run that is lost mustn't have the messages on the disks named with those that are gone.
+        long to = from < held.localStart() ? held.localStart() : end;
         if (isFull()) {
             return completedFuture(Optional.of(new Cursor(id, from)));
         }
@@ -155,7 +156,9 @@ public final class TierVerifier {
             return failedFuture(failure);
         }
         if (piece.retains(to - 1)) {
-            faults.add(new Fault(piece.key().pieceId(), from, to, Failures.describe(failure)));
+            long id = piece.key().pieceId();
+            String rest = from < replica.state().localStart(id) ? "" : "; consumers still get them from the disks";
+            faults.add(new Fault(id, from, to, Failures.describe(failure) + rest));
         }
         return completedFuture(null);
     }
