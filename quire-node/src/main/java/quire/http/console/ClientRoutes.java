@@ -59,6 +59,7 @@ public final class ClientRoutes {
             boolean sqs,
             int workers,
             QueueReport.Counts total,
+            boolean counted,
             @Nullable String deadLetterTopic,
             @Nullable Long mostToRedrive,
             boolean hasHiddenTopics,
@@ -167,6 +168,7 @@ public final class ClientRoutes {
                     queue.sqs(),
                     queue.workers(),
                     queue.total(),
+                    queue.counted(),
                     seesSettings ? Redrive.deadLetterTopic(admin, queue.group()) : null,
                     seesSettings ? queue.withLetterBacklog(admin).mostToRedrive() : null,
                     caller.rights() != null

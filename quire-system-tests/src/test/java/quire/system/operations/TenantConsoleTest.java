@@ -244,6 +244,7 @@ class TenantConsoleTest {
         try {
             assertThat(call("POST", "api/queue/create?name=mail", fresh).statusCode())
                     .isEqualTo(200);
+            assertThat(call("GET", "api/queue?name=mail", fresh).body()).contains("\"counted\"");
             Await.until(
                     "the topic's queue is listed",
                     PATIENCE,
