@@ -1,5 +1,5 @@
-# A full disk reverses Java's retries
-<!-- index: Producers | without idempotence, and with no change of leader; one fix was tried, and wasn't enough -->
+# A full disk reversed Java's retries
+<!-- index: Producers | without idempotence; a batch that would be stored too early now waits for those that were refused before it -->
 
 **Found by** an independent test of limits.
 
@@ -11,6 +11,16 @@
 On real nodes, freed three times, 8 of 10 were still reordered, in 15 places. That is one run of each, and the rest wasn't traced. Likely causes are a newer batch that fits just after an older one was refused, which still closes the connection,
 and a partition that is moved for room. So it was left out.
 
-**Not tried.** Refusing that newer batch too, in place of the close. It needs a rule for a client that never retries.
+**Fix.** The engine notes the order in which a connection's batches were refused, and stores them only in that order (`RetryOrder`). A batch that comes too early, retry or new, is held and handed in again at its turn. The connection stays open.
 
-**Test.** `RefusedWriteOrderTest.javasRetriesAreStored…`, which is expected to fail.
+| other option | verdict, by reading |
+|---|---|
+| Refuse an early batch, and hold nothing | Each round of retries is the reverse of the last, with new batches at its end. So a producer with a backlog would never get back in order, and would store a batch or two for each back-off |
+| Hold retries before the engine, as the patch did | They would also wait while the disk is still full, and hold up the answers for the connection's other partitions |
+| Store a held batch when its wait ends | Held batches can take all five of the client's requests, so that the missing one can't be sent. They are refused instead, three times, unless the client has never retried |
+
+**Tests.** `RefusedWriteOrderTest`.
+
+**Cost.** After a batch that its client has given up, the partition's next batches wait for 1.5 s, or for about 6 s and three retries if that client does retry.
+
+**What stays.** The order is the connection's, so it is lost if the partition changes its node or the connection breaks while batches are owed.

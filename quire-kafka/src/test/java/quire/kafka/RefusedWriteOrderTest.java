@@ -8,7 +8,6 @@ import static quire.kafka.Requests.send;
 import static quire.kafka.Requests.write;
 import static quire.kafka.TestServer.await;
 
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -18,7 +17,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.kafka.compat.ClientSoftware;
 import quire.model.Outcome;
 
@@ -88,18 +86,64 @@ class RefusedWriteOrderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The first of them is refused, and the connection closed, which may cut the refusal off",
-            withExceptions = {AssertionError.class, UncheckedIOException.class})
     void javasRetriesAreStoredInTheirFirstOrderThoughTheyComeInReverse() {
         refuseThreeOfJavas();
         node.broker.isDiskFull = false;
 
         sendAll("third", "second", "first", "fourth");
 
-        assertThat(Stream.generate(() -> Requests.acknowledgement(client).baseOffset())
-                        .limit(4))
+        assertThat(offsetsOfNext(4))
                 .containsExactly(2L, 1L, 0L, 3L);
+    }
+
+    @Test
+    void aNewerBatchOfJavasWaitsForTheRetriesThatFollowIt() {
+        refuseThreeOfJavas();
+        node.broker.isDiskFull = false;
+
+        sendAll("fourth", "third", "second", "first");
+
+        assertThat(offsetsOfNext(4)).containsExactly(3L, 2L, 1L, 0L);
+    }
+
+    @Test
+    void aJavaClientThatNeverRetriesIsRefusedNothingMore() {
+        refuseThreeOfJavas();
+        node.broker.isDiskFull = false;
+
+        sendAll("fourth", "fifth");
+
+        assertThat(offsetsOfNext(2)).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void heldRetriesAreRefusedToMakeRoomAndStillKeepTheirPlaces() {
+        refuseThreeOfJavas();
+        node.broker.isDiskFull = false;
+        sendAll("third", "second");
+        assertThat(List.of(outcome(client), outcome(client))).containsOnly(Errors.NOT_ENOUGH_REPLICAS);
+
+        sendAll("second", "third", "first");
+
+        assertThat(offsetsOfNext(3)).containsExactly(1L, 2L, 0L);
+    }
+
+    @Test
+    void aBatchThatJavaHasGivenUpHoldsTheOthersUpOnlyForAWhile() {
+        refuseThreeOfJavas();
+        node.broker.isDiskFull = false;
+        for (int tries = 0; tries < 3; tries++) {
+            sendAll("third", "second");
+            assertThat(List.of(outcome(client), outcome(client))).doesNotContain(Errors.NONE);
+        }
+
+        sendAll("third", "second");
+
+        assertThat(offsetsOfNext(2)).containsExactly(1L, 0L);
+    }
+
+    private Stream<Long> offsetsOfNext(int count) {
+        return Stream.generate(() -> Requests.acknowledgement(client).baseOffset()).limit(count);
     }
 
     private void refuseThreeOfJavas() {
