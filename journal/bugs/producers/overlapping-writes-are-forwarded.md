@@ -39,6 +39,9 @@ A first version had two steps back for Java in the moves. We inferred that a con
 **Cost.** For up to five minutes after a change, such a producer's writes take a second hop, at 1 MiB for each round trip, and depend on both nodes.
 A new connection's first write to a partition that has just arrived waits about 30 ms. With `retries=0`, Java is told `NOT_LEADER_OR_FOLLOWER` of a batch that is stored, as it can be at any failover.
 
+**A second change of leader.** Only the node that stored a batch has its receipt, so a retry that went to a third leader was stored again. An independent reading found it.
+The old leader now acknowledges a batch whose partition has moved on during the round (`OverlappingWriteTest.aBatchIsAcknowledgedIf…`). That leaves the moment between its refusal and the retry, which Java sends at once.
+
 **Left.** kafkajs at a stop, in maintenance, and at a demotion that isn't for the disk. Any client at a failure. A producer whose requests overlap for the first time just after a refusal.
 One that refreshes its metadata while its forwarded writes are over 6 s behind.
 

@@ -202,6 +202,30 @@ class OverlappingWriteTest {
         assertThat(offsets(toNew, 1)).containsExactly(2L);
     }
 
+    @Test
+    void aBatchIsAcknowledgedIfItsRetryWouldGoToAThirdLeader() {
+        oldLeader.broker.change(new Change.PutNode(oldNode().with(NodeInfo.Liveness.STOPPING)));
+        oldLeader.broker.addNode(OTHER_NODE + 1, newLeader.port);
+        network = new CompletableFuture<>();
+        sendDuringTheHandover("first", "second");
+        await("a round is on its way", () -> rounds.get() > 0);
+
+        oldLeader.broker.setLeader(0, OTHER_NODE + 1);
+        network.complete(null);
+
+        assertThat(outcome(toOld)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a refusal sends its client on, and nothing shows that it never retries", withExceptions = AssertionError.class)
+    void aStoppingLeaderCallsNoStoredBatchRefused() {
+        oldLeader.broker.change(new Change.PutNode(oldNode().with(NodeInfo.Liveness.STOPPING)));
+
+        sendDuringTheHandover("first", "second");
+
+        assertThat(List.of(outcome(toOld), outcome(toOld))).containsOnly(Errors.NONE);
+    }
+
     private List<Errors> answersToKafkajs() {
         try (var kafkajs = new RawClient(oldLeader.port)) {
             oldLeader.broker.holdAppends(true);

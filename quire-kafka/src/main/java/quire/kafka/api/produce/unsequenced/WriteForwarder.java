@@ -248,8 +248,13 @@ final class WriteForwarder {
         return broker.askFrontEnd(leader, question, timeoutMillis)
                 .thenAcceptAsync(
                         answer -> answer.map(ByteReader::new)
-                                .ifPresent(in -> some.removeIf(one -> trySettle(one, in.int64(), sendsClientOn))),
+                                .ifPresent(in -> some.removeIf(one -> trySettle(one, in.int64(), sendsClientOn && isRetriedAt(leader, one)))),
                         loop);
+    }
+
+    /** Only the node that has stored it has its receipt. */
+    private boolean isRetriedAt(int leader, Pending one) {
+        return leaderOf(one.topic, one.write) == leader;
     }
 
     private boolean trySettle(Pending one, long offset, boolean sendsClientOn) {
