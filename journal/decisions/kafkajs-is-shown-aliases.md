@@ -47,6 +47,17 @@ At first, a connection that asked for the same aliases for 3 s on end was taken 
 
 The cost is that such a client gets errors for the changed partitions for 6 minutes, where 0.4.0 served it. Its own `socketFactory` can undo the spelling, which keeps the protection too. Other clients that are set to Kafka 2.0 need a later version set.
 
+## What was looked at again, and left
+
+These were weighed by reading the library and by counterexample. None was built.
+
+| problem | option | verdict |
+|---|---|---|
+| Messages without keys | After a change, show all of the topic's partitions at new brokers | Each retry deals the messages out afresh. One that comes before the change is known, and gives none to the failed node, succeeds without those that it gave to nodes that have answered. It would also have every keyed `send` repeated whole |
+| | New brokers in every answer | That saves them, but each refresh then breaks all open `send`s and logins, whose retries refresh again |
+| A move within a node changes the alias | Keep showing the first journal's alias while both journals have one leader | If the two then fail over to the same node in turn, the partition joins an alias that may have answered. That trades a repeat for a loss |
+| A host with no other spelling is marked only on connections that have written | Mark it on all | A consumer that is logging in would end, by fact 2 |
+
 ## Figures
 
 `KafkajsFaultsTest` runs eight kinds of default producer and a consumer against three nodes. Each `send` has 12 messages, for a topic of 12 partitions. Kills, clean stops and moves take turns.

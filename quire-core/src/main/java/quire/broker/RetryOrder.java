@@ -130,7 +130,10 @@ public final class RetryOrder {
     /** For longer than its client pauses before a retry. Returns whether it is still held, and this is to be called again as much later. */
     public synchronized boolean onOverdue(long partitionId, Held held) {
         if (!(lines.get(partitionId) instanceof Line line)
-                || !(line.batches.values().stream().filter(batch -> batch.held == held).findFirst().orElse(null)
+                || !(line.batches.values().stream()
+                                .filter(batch -> batch.held == held)
+                                .findFirst()
+                                .orElse(null)
                         instanceof Unstored overdue)) {
             return false;
         }

@@ -264,6 +264,18 @@ class BrokerAliasesTest {
         assertThat(leaders(WIDE)).doesNotContain(plain);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A broker that has answered stays, and the retry gives it messages without keys that it never had",
+            withExceptions = AssertionError.class)
+    void afterAChangeOfLeaderNoPartitionIsAtABrokerThatMayHaveAnswered() {
+        write();
+
+        node.broker.setLeader(1, OTHER_NODE);
+
+        assertThat(leaders(WIDE)).doesNotContain(plain);
+    }
+
     private Topic create(String name, int... journals) {
         Topic topic = node.broker.createTopic(name, journals.length).withJournals(journals);
         node.broker.change(new Change.PutTopic(topic));

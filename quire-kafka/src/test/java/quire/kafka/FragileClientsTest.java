@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.metadata.Change;
 import quire.model.metadata.Topic;
 import quire.model.metadata.TopicWriters;
@@ -104,5 +105,16 @@ class FragileClientsTest {
         client.call(new MetadataRequestData().setTopics(null), MetadataResponseData.class);
 
         assertThat(pinned).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Its listing is that of any monitoring tool", withExceptions = AssertionError.class)
+    void saramaIsToldOnlyOfLeadersThatBalancingWillLeave() {
+        client.send(new ApiVersionsRequestData().setClientSoftwareName("sarama").setClientSoftwareVersion("1.45"), 3);
+        client.receive(ApiVersionsResponseData.class);
+
+        client.call(new MetadataRequestData().setTopics(null), MetadataResponseData.class);
+
+        assertThat(pinned).containsExactly(ORDERS);
     }
 }

@@ -217,7 +217,9 @@ class OverlappingWriteTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only a refusal sends its client on, and nothing shows that it never retries", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "Only a refusal sends its client on, and nothing shows that it never retries",
+            withExceptions = AssertionError.class)
     void aStoppingLeaderCallsNoStoredBatchRefused() {
         oldLeader.broker.change(new Change.PutNode(oldNode().with(NodeInfo.Liveness.STOPPING)));
 

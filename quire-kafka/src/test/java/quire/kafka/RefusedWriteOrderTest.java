@@ -92,8 +92,7 @@ class RefusedWriteOrderTest {
 
         sendAll("third", "second", "first", "fourth");
 
-        assertThat(offsetsOfNext(4))
-                .containsExactly(2L, 1L, 0L, 3L);
+        assertThat(offsetsOfNext(4)).containsExactly(2L, 1L, 0L, 3L);
     }
 
     @Test
@@ -143,7 +142,8 @@ class RefusedWriteOrderTest {
     }
 
     private Stream<Long> offsetsOfNext(int count) {
-        return Stream.generate(() -> Requests.acknowledgement(client).baseOffset()).limit(count);
+        return Stream.generate(() -> Requests.acknowledgement(client).baseOffset())
+                .limit(count);
     }
 
     private void refuseThreeOfJavas() {

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A cluster goes back to copies of its folders, and finds the backups that it had made since. Two simulations with one id stand for
@@ -100,5 +101,21 @@ class AbandonedHistoryTest extends RestoreStory {
 
         assertThat(orders.leader().broker().status().warnings())
                 .anyMatch(warning -> warning.contains("quire upgrade finalize"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "That waits for cluster version 4", withExceptions = AssertionError.class)
+    void beforeTheUpgradeIsFinalisedItsOwnMessagesAreRestoredToo() {
+        Map<String, byte[]> abandoned = bucketOfAnotherHistory(6);
+        SimulatedCluster cluster =
+                SimulatedCluster.withNodes(3).unfinalisedAt(3).bucket(SETTINGS).start();
+        SimulatedPartition table = create(cluster)[1];
+        cluster.bucket().objects().putAll(abandoned);
+        writeFor(4 * PERIOD_MILLIS, table);
+
+        SimulatedCluster restored = restore(cluster, OptionalLong.empty()).cluster();
+
+        assertThat(Remains.readAll(restored.partition(table.id())).values())
+                .noneMatch(record -> record.text().contains("abandoned"));
     }
 }

@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.metadata.AdminCommand;
 import quire.model.metadata.NodeInfo;
 import quire.spi.BucketSettings;
@@ -171,5 +172,29 @@ class BackupAgeTest extends RestoreStory {
                         .getFirst());
 
         assertComplete(restore(cluster, OptionalLong.empty()));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A cleaning replaces the whole table, which must then be copied whole",
+            withExceptions = AssertionError.class)
+    void aTableThatTakesFourPeriodsToCopyLosesNoMoreThanTwo() {
+        SimulatedCluster cluster = SimulatedCluster.withNodes(3)
+                .bucket(new BucketSettings(600_000, PERIOD_MILLIS, 4 << 10, 4 << 10, 1 << 20, 600_000))
+                .start();
+        SimulatedPartition table =
+                cluster.createTopic("bank.table", 1, COMPACTED).getFirst();
+        IntStream.range(0, 350)
+                .forEach(key ->
+                        table.produce("row%d=%500s".formatted(key, "row")).awaitAcknowledged());
+        cluster.runFor(ofMillis(3 * PERIOD_MILLIS));
+        cluster.delayBucket(ofMillis(70), ofMillis(80));
+
+        for (int i = 0; i < 4; i++) {
+            writeFor(3 * PERIOD_MILLIS, table);
+            assertThat(cluster.wallMillis()
+                            - restore(cluster, OptionalLong.empty()).completeMillis())
+                    .isLessThan(2 * PERIOD_MILLIS);
+        }
     }
 }

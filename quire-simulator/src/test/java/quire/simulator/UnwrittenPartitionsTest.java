@@ -10,22 +10,35 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No backup has a piece of a partition that was never written, nor of one that came and went between two backups. */
 class UnwrittenPartitionsTest extends RestoreStory {
-    private final SimulatedCluster old = start(1);
-    private final List<SimulatedPartition> events = old.createTopic("shop.events", 24, Map.of("retention.ms", "60000"));
-    private final SimulatedPartition first = events.getFirst();
-    private final int birthJournal = first.journal();
-    private final SimulatedPartition sibling = events.stream()
-            .filter(each -> each != first && each.journal() == birthJournal)
-            .findFirst()
-            .orElseThrow();
-    private final int otherJournal = events.stream()
-            .mapToInt(SimulatedPartition::journal)
-            .filter(journal -> journal != birthJournal)
-            .findFirst()
-            .orElseThrow();
+    private SimulatedCluster old;
+    private SimulatedPartition first;
+    private SimulatedPartition sibling;
+    private int birthJournal;
+    private int otherJournal;
+
+    UnwrittenPartitionsTest() {
+        createTopicOn(start(1));
+    }
+
+    private void createTopicOn(SimulatedCluster cluster) {
+        old = cluster;
+        List<SimulatedPartition> events = old.createTopic("shop.events", 24, Map.of("retention.ms", "60000"));
+        first = events.getFirst();
+        birthJournal = first.journal();
+        sibling = events.stream()
+                .filter(each -> each != first && each.journal() == birthJournal)
+                .findFirst()
+                .orElseThrow();
+        otherJournal = events.stream()
+                .mapToInt(SimulatedPartition::journal)
+                .filter(journal -> journal != birthJournal)
+                .findFirst()
+                .orElseThrow();
+    }
 
     private void refuseBackupsOf(int journal) {
         old.bucket().refuse(key -> key.matches("backup/\\w+/" + journal + "/.*"));
@@ -86,6 +99,15 @@ class UnwrittenPartitionsTest extends RestoreStory {
         writeFor(4 * PERIOD_MILLIS, sibling);
 
         assertThat(restoreAcceptingLosses().missing()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "That waits for cluster version 4", withExceptions = AssertionError.class)
+    void beforeTheUpgradeIsFinalisedOneThatCameAndWentIsNamedToo() {
+        createTopicOn(
+                SimulatedCluster.withNodes(3).unfinalisedAt(3).bucket(SETTINGS).start());
+
+        oneThatCameAndWentIsNamedThoughItsJournalHoldsAnotherOfTheTopic();
     }
 
     private void comeAndGo() {

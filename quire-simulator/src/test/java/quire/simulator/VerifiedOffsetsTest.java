@@ -20,7 +20,10 @@ class VerifiedOffsetsTest {
         orders.fill(10);
         cluster.runFor(ofSeconds(3));
 
-        cluster.bucket().objects().keySet().removeIf(key -> ObjectName.parse(key).isPresent());
+        cluster.bucket()
+                .objects()
+                .keySet()
+                .removeIf(key -> ObjectName.parse(key).isPresent());
 
         assertThat(Remains.verify(cluster, orders.journal()))
                 .filteredOn(fault -> !fault.why().contains("from the disks"))

@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.storage.StoreConfig;
 import quire.storage.disk.SimulatedDisk;
 
@@ -71,9 +72,21 @@ class OutOfDescriptorsTest {
 
     @Test
     void aRunningStoreOutlastsABriefShortage() throws IOException {
+        checkThatItOutlasts(3);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The shortage may be the node's own, which only a restart ends",
+            withExceptions = AssertionError.class)
+    void aRunningStoreOutlastsALongShortage() throws IOException {
+        checkThatItOutlasts(100_000);
+    }
+
+    private static void checkThatItOutlasts(int refusals) throws IOException {
         Workload workload = new Workload(1);
         for (int shortage = 0; shortage < 20; shortage++) {
-            workload.disk().refuseOpens(shortage, 3);
+            workload.disk().refuseOpens(shortage, refusals);
             try {
                 workload.run(100);
             } catch (FileSystemException failedRead) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.kafka.InMemoryBroker;
 import quire.model.metadata.Change;
 import quire.model.metadata.Topic;
@@ -113,6 +114,36 @@ class AliasPlanTest {
                 .doesNotHaveDuplicates()
                 .doesNotContain(host)
                 .allMatch(spelt -> spelt.equalsIgnoreCase(host) || spelt.endsWith(":ffff:" + host));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A route doesn't tell from where an earlier move brought it",
+            withExceptions = AssertionError.class)
+    void aMoveWithinOneNodeChangesNoAlias() {
+        give(1);
+        give(2);
+        int before = plan("10.0.0.2", changes).addAliases().get(topic.partitionId(1));
+
+        broker.finishMove(broker.beginMove(topic, 1, 2));
+
+        assertThat(plan("10.0.0.2", changes).addAliases().get(topic.partitionId(1)))
+                .isEqualTo(before);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A short name has too few spellings for an alias each",
+            withExceptions = AssertionError.class)
+    void noAliasIsReplacedThoughItsHostHasOneOtherSpelling() {
+        give(1);
+        plan("n2", changes).addAliases();
+        var before = List.copyOf(brokers);
+
+        give(2);
+        plan("n2", changes).addAliases();
+
+        assertThat(List.copyOf(brokers)).containsAll(before);
     }
 
     private void give(int journal) {

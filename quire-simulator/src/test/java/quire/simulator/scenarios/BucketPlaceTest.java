@@ -264,4 +264,19 @@ class BucketPlaceTest {
         odd.restart();
         cluster.runUntil(() -> cluster.bucketWatch().stateAt(saver, first).partition(pieceId) == null, ofSeconds(60));
     }
+
+    @Test
+    @ExpectedToFail(value = "That waits for cluster version 4", withExceptions = AssertionError.class)
+    void beforeTheUpgradeIsFinalisedANodeWithoutTheBucketLeadsNothingEither() {
+        SimulatedCluster cluster = start(3);
+        SimulatedPartition orders = cluster.createPartition("shop.orders");
+        orders.fill(20);
+        cluster.runUntil(() -> localStartOf(cluster, orders) == 20, ofSeconds(30));
+        SimulatedNode odd = orders.leader();
+
+        restartWithoutBucket(odd);
+        cluster.runFor(ofSeconds(60));
+
+        assertThat(odd.journalsLed()).isZero();
+    }
 }

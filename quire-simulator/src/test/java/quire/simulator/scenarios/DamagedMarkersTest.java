@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.OffsetRange;
 import quire.model.entry.Abort;
 import quire.model.entry.Placeholder;
@@ -114,5 +115,20 @@ class DamagedMarkersTest extends DamagedMarkersStory {
 
         assertThat(markers()).anyMatch(Placeholder.MAY_HIDE_AN_ABORT::matches);
         assertThat(committed()).containsExactly("ordered", "paid");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Its marker is gone, and showing it could show an abort",
+            withExceptions = AssertionError.class)
+    void aCommitAmongUnlistedAbortsIsStillShown() {
+        transact("cancelled", false);
+        transactAndStrikeTheMarker("paid", true);
+        unlistEarlierAborts();
+        loseWhatIsStruck();
+
+        acceptTheLoss();
+
+        assertThat(committed()).isNotEmpty();
     }
 }

@@ -11,6 +11,7 @@ import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueMessage;
 import quire.feature.queues.delivery.Acknowledgement;
 import quire.feature.queues.delivery.QueueSettings;
+import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNetwork;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
@@ -54,6 +55,14 @@ class DeadLettersOnceTest extends QueueStory {
         cluster.runFor(ofSeconds(15));
 
         assertThat(letters.consumeAll()).containsExactly("[0-2]");
+    }
+
+    @Test
+    @ExpectedToFail(value = "That waits for cluster version 4", withExceptions = AssertionError.class)
+    void beforeTheUpgradeIsFinalisedALetterIsStoredOnceToo() {
+        startOn(SimulatedCluster.withNodes(4).unfinalisedAt(3));
+
+        aLetterWhoseConfirmationIsLostIsStoredOnce(Then.A_FAILOVER);
     }
 
     private SimulatedPartition rejectAndLoseTheConfirmation(long from, long to) {

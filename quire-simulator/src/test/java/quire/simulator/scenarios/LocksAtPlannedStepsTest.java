@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.controller.placement.PoolLayout;
 import quire.feature.moves.protocol.MoveMessage;
 import quire.feature.queues.QueueResult;
@@ -28,6 +29,7 @@ import quire.model.metadata.Move;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topic;
 import quire.protocol.ControlMessage;
+import quire.simulator.Blueprint;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNetwork;
 import quire.simulator.SimulatedNode;
@@ -41,7 +43,12 @@ class LocksAtPlannedStepsTest extends QueueStory {
     private final QueueWorker other = new QueueWorker("g", "other");
 
     LocksAtPlannedStepsTest() {
-        startOn(SimulatedCluster.withNodes(4).pool(2, 2));
+        lockTheFirstJobOn(SimulatedCluster.withNodes(4));
+    }
+
+    private void lockTheFirstJobOn(Blueprint blueprint) {
+        startOn(blueprint.pool(2, 2));
+        worker = new QueueWorker("g", "member");
         cluster.administer(new AdminCommand.ConfigureTopic(jobs.topic().number(), MOVABLE, List.of()));
         cluster.healAndSettle();
         configure(QueueSettings.BACKOFF_MS, "0");
@@ -224,6 +231,14 @@ class LocksAtPlannedStepsTest extends QueueStory {
         assertThat(take(other, 9)).containsExactly("0#2");
 
         assertThat(say(0, 1, type)).isEqualTo(QueueResult.NOT_LOCKED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "That waits for cluster version 4", withExceptions = AssertionError.class)
+    void beforeTheUpgradeIsFinalisedALateMoveTakesNoNewLockEither() {
+        lockTheFirstJobOn(SimulatedCluster.withNodes(4).unfinalisedAt(3));
+
+        moveThatReachesTheControllerLateTakesNoNewLock();
     }
 
     /** Deliveries go on though the controller has yet to hear what the leader agreed to. */

@@ -8,10 +8,14 @@ import static quire.feature.queues.delivery.Acknowledgement.Type.RELEASE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.feature.queues.QueueDesk;
+import quire.feature.queues.QueueMessage;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueService;
 import quire.feature.queues.QueueStatus;
@@ -198,6 +202,28 @@ class ParkedMessagesTest extends QueueStory {
         retainBriefly();
 
         assertThat(jobs.startOffset()).isEqualTo(3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A redrive has no ticket", withExceptions = AssertionError.class)
+    void redriveThatArrivesLateRevivesNothingThatWasParkedSince() {
+        SimulatedNode other = cluster.nodes().stream()
+                .filter(node -> node != jobs.leader())
+                .findFirst()
+                .orElseThrow();
+        var isFirst = new AtomicBoolean(true);
+        var late = cluster.network()
+                .hold(sent -> sent.message() instanceof QueueMessage.OrderQueues && isFirst.getAndSet(false));
+        var redriven = other.broker()
+                .service(QueueDesk.class)
+                .order("g", 0, List.of(new QueueOrder(jobs.id(), QueueOrder.Verb.REDRIVE, 0)));
+        cluster.runUntil(redriven::isDone, ofSeconds(30));
+        failThree();
+
+        late.deliver();
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(describe().parked()).isEqualTo(2);
     }
 
     private void startBeforeFinalising() {

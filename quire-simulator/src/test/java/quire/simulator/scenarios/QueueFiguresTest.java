@@ -11,6 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.QueueOrder;
 import quire.feature.queues.QueueResult;
 import quire.feature.queues.QueueService;
@@ -121,14 +122,7 @@ class QueueFiguresTest extends QueueStory {
 
     @Test
     void whatLeavesAnAddedPartitionBeforeItsFirstWorkerCountsAsExpired() {
-        startAsForAWorker();
-        cluster.administer(new AdminCommand.GrowTopic(jobs.topic().number(), 2));
-        cluster.runFor(ofSeconds(1));
-        long addedId = jobs.topic().partitionId(1);
-        jobs = cluster.partitions().stream()
-                .filter(each -> each.id() == addedId)
-                .findAny()
-                .orElseThrow();
+        turnToAnAddedPartition();
         jobs.fill(3);
         cluster.await(jobs.trimVia(jobs.leader(), 2));
 
@@ -138,6 +132,29 @@ class QueueFiguresTest extends QueueStory {
         assertThat(describe().result()).isEqualTo(QueueResult.OK);
         assertThat(describe().totals().expired()).isEqualTo(2);
         assertThat(describe().waiting()).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing examines a partition that has no row", withExceptions = AssertionError.class)
+    void jobsThatAreNotDueCountAsDelayedInAnAddedPartitionToo() {
+        configure(QueueSettings.DELAYS, "true");
+        timestampAt = _ -> lateMillis;
+        turnToAnAddedPartition();
+        desk().attach(new Host());
+        jobs.fill(3);
+
+        assertThat(figuresOf(describe())).startsWith(0L, 3L);
+    }
+
+    private void turnToAnAddedPartition() {
+        startAsForAWorker();
+        cluster.administer(new AdminCommand.GrowTopic(jobs.topic().number(), 2));
+        cluster.runFor(ofSeconds(1));
+        long addedId = jobs.topic().partitionId(1);
+        jobs = cluster.partitions().stream()
+                .filter(each -> each.id() == addedId)
+                .findAny()
+                .orElseThrow();
     }
 
     private void startAsForAWorker() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.moves.protocol.MoveMessage;
 import quire.feature.queues.QueueDesk;
 import quire.feature.queues.QueueResult;
@@ -127,6 +128,24 @@ class SqsInFlightTest extends QueueStory {
     /** Of the deleted ones, only those after the fifth unfinished message come back. */
     @Test
     void aQueueWhoseNewJournalIsLostStillDeliversAllThatWasUnfinishedInTheOld() {
+        SimulatedPartition queue = deleteMostThenMoveAndLoseTheNewJournal();
+
+        assertThat(receiveUntil(SqsResult.OK, queue)).isEqualTo(17);
+        SqsAnswer.Counts counts =
+                cluster.await(deskOf(queue).count(queue.topic(), PRESENT)).counts();
+        assertThat(counts.hidden()).isEqualTo(21);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The old journal keeps only the first few unfinished ranges",
+            withExceptions = AssertionError.class)
+    void norDoesItDeliverWhatWasDeletedInTheOld() {
+        assertThat(receiveUntil(SqsResult.OK, deleteMostThenMoveAndLoseTheNewJournal()))
+                .isZero();
+    }
+
+    private SimulatedPartition deleteMostThenMoveAndLoseTheNewJournal() {
         startOn(SimulatedCluster.withNodes(6));
         List<SimulatedNode> doomed = cluster.nodes().subList(3, 6);
         int lost = cluster.createPartitionOn("other.b", Map.of(), doomed).journal();
@@ -147,11 +166,7 @@ class SqsInFlightTest extends QueueStory {
         cluster.runFor(Duration.ofSeconds(5));
         assertThat(cluster.administer(new AdminCommand.AcceptLoss(lost)).isOk()).isTrue();
         cluster.runUntil(queue::isServed, Duration.ofSeconds(30));
-
-        assertThat(receiveUntil(SqsResult.OK, queue)).isEqualTo(17);
-        SqsAnswer.Counts counts =
-                cluster.await(deskOf(queue).count(queue.topic(), PRESENT)).counts();
-        assertThat(counts.hidden()).isEqualTo(21);
+        return queue;
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.Settlement;
 import quire.feature.queues.SqsAnswer;
 import quire.feature.queues.SqsDesk;
@@ -98,5 +99,13 @@ class SqsLateChangesTest extends SqsThroughAnotherNode {
 
         assertThat(answerTo(sent).result()).isEqualTo(SqsResult.OUTDATED);
         assertThat(queue.consumeAll()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "That waits for cluster version 4", withExceptions = AssertionError.class)
+    void beforeTheUpgradeIsFinalisedALatePurgeTakesNoLaterMessageEither() {
+        beginAgainUnfinalised();
+
+        aPurgeThatGotNoAnswerInTimeTakesNoLaterMessage();
     }
 }

@@ -285,6 +285,29 @@ class SqsLostCallsTest extends SqsThroughAnotherNode {
         assertThat(counted).isDone();
     }
 
+    @Test
+    @ExpectedToFail(value = "That waits for cluster version 4", withExceptions = AssertionError.class)
+    void beforeTheUpgradeIsFinalisedMessagesAreGivenBackToo() {
+        beginAgainUnfinalised();
+
+        messagesAreGivenBackHoweverLongTheirNodeIsCutOff();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only the leader that made the delivery is told", withExceptions = AssertionError.class)
+    void messagesOfAClientThatHasLeftAreGivenBackThoughTheLeaderFails() {
+        answerTo(send("job"));
+        List<SqsAnswer.Delivery> unsent = answerTo(poll(queue, 0)).deliveries();
+
+        SimulatedNode leader = queue.leader();
+        leader.losePower();
+        deskOf(asked).giveBack(queue.topic(), unsent);
+        queue.awaitLeaderOtherThan(leader);
+        cluster.runFor(ofSeconds(15));
+
+        assertThat(messagesIn(poll(queue, 0))).containsExactly("job#1");
+    }
+
     private SimulatedPartition createQueueBesideTheFirst(String name, int messages) {
         SimulatedPartition other = createQueue(name);
         if (other.journal() != queue.journal()) {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.feature.queues.QueueDesk;
 import quire.model.TimeOfDay;
 import quire.simulator.Bills;
@@ -53,6 +54,18 @@ class TimeOfDayTest {
         startClocks();
 
         cluster.nodes().subList(0, 2).forEach(node -> assertThatTheTruthLiesWithin(timeAt(node)));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "It goes by its own clock until another node has answered",
+            withExceptions = AssertionError.class)
+    void aNodeThatHasHeardNoOtherClockSaysThatItDoesNotKnow() {
+        errorMillis = 300_000;
+        cluster.isolate(wrong);
+        startClocks();
+
+        assertThat(timeAt(wrong).isCertain()).isFalse();
     }
 
     private void assertThatTheTruthLiesWithin(TimeOfDay time) {

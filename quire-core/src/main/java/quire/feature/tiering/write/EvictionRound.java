@@ -98,14 +98,14 @@ final class EvictionRound {
                                 .toList(),
                         SMALL_GETS_AT_ONCE,
                         readBack::lastFrameOf))
-                .thenCompose(_ -> checkEach(
-                        List.copyOf(toReadWhole),
-MAX_READ_WHOLE, extents -> readWhole(extents, readBack)))
+                .thenCompose(_ ->
+                        checkEach(List.copyOf(toReadWhole), MAX_READ_WHOLE, extents -> readWhole(extents, readBack)))
                 .thenCompose(_ -> due.isEmpty() ? completedFuture(null) : term.bucket.confirmUsable());
     }
 
     private CompletableFuture<Void> readWhole(List<Extent> extents, ReadBack readBack) {
-        long bytes = extents.stream().mapToLong(extent -> extent.place().length()).sum();
+        long bytes =
+                extents.stream().mapToLong(extent -> extent.place().length()).sum();
         return completedFuture(extents)
                 .thenComposeAsync(
                         _ -> term.service.wholeReads.run(

@@ -24,6 +24,7 @@ class EvictionRoundTest {
             leader.runFor(ofMinutes(1));
         }
 
-        assertThat(leader.mostCallsAtOnce).isGreaterThan(leader.service.bucket.settings().uploadsAtOnce());
+        assertThat(leader.mostCallsAtOnce)
+                .isGreaterThan(leader.service.bucket.settings().uploadsAtOnce());
     }
 }

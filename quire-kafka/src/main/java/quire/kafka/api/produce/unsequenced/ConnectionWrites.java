@@ -103,7 +103,13 @@ final class ConnectionWrites implements UnsequencedWrites {
         ForwardedWrites.Write batch = write.forForwarding(topic);
         WriteForwarder next = forwarder(request);
         if (write.client().retriesSameBatch() && retry.answeredOn() instanceof ProducerConnection connection) {
-            new EarlyWrite(connection.retryOrder(), topic.partitionId(batch.partition()), request.loop(), answer -> next.produce(topic, batch, retry, answer), done).start();
+            new EarlyWrite(
+                            connection.retryOrder(),
+                            topic.partitionId(batch.partition()),
+                            request.loop(),
+                            answer -> next.produce(topic, batch, retry, answer),
+                            done)
+                    .start();
         } else {
             next.produce(topic, batch, retry, done);
         }

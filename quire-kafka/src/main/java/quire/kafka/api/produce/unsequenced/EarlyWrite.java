@@ -12,7 +12,11 @@ import quire.model.Outcome;
  * @param append is called on the loop, with what is to be told of the result on any thread
  */
 record EarlyWrite(
-        RetryOrder order, long partitionId, Loop loop, Consumer<Consumer<AppendResult>> append, Consumer<AppendResult> done) {
+        RetryOrder order,
+        long partitionId,
+        Loop loop,
+        Consumer<Consumer<AppendResult>> append,
+        Consumer<AppendResult> done) {
     /** Java pauses for up to a second before a retry. */
     private static final int PATIENCE_MILLIS = 1500;
 

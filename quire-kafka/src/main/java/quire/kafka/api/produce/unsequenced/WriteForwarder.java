@@ -248,7 +248,8 @@ final class WriteForwarder {
         return broker.askFrontEnd(leader, question, timeoutMillis)
                 .thenAcceptAsync(
                         answer -> answer.map(ByteReader::new)
-                                .ifPresent(in -> some.removeIf(one -> trySettle(one, in.int64(), sendsClientOn && isRetriedAt(leader, one)))),
+                                .ifPresent(in -> some.removeIf(
+                                        one -> trySettle(one, in.int64(), sendsClientOn && isRetriedAt(leader, one)))),
                         loop);
     }
 
