@@ -201,7 +201,10 @@ final class JournalMachines {
     void read(List<ByteReader> parts) {
         Map<JournalStateMachine, List<ByteBuffer>> sections = new LinkedHashMap<>();
         for (ByteReader in : parts) {
-            setFormat(in.int32());
+            int partsFormat = in.int32();
+            if (partsFormat != format) {
+                setFormat(partsFormat);
+            }
             for (int count = in.count(); count > 0; count--) {
                 int number = in.int8();
                 ByteBuffer section = in.view(); // Without a sound length it is damage, rather than news.

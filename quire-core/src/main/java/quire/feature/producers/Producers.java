@@ -138,7 +138,8 @@ public final class Producers implements JournalStateMachine {
     }
 
     private void set(long pieceId, ForgottenProducers after) {
-        if (!after.equals(forgottenBy(pieceId))) {
+        ForgottenProducers before = forgottenBy(pieceId);
+        if (after != before && !after.equals(before)) {
             forgotten.put(pieceId, after);
         }
     }

@@ -185,14 +185,14 @@ final class Balances {
 
     /** In a place that is vacant, or new. */
     private Total put(int number, Payer payer) {
-        var added = new Total(number, payer);
+        var added = new Total(number, payer.withSharedName());
         if (number == byNumber.size()) {
             byNumber.add(added);
         } else {
             added.generation = byNumber.set(number, added).generation;
         }
         vacant.clear(number);
-        added.namesake = byName.put(payer.tenant(), added);
+        added.namesake = byName.put(added.payer.tenant(), added);
         return added;
     }
 
@@ -374,7 +374,9 @@ final class Balances {
     }
 
     private void forgetChanges() {
-        totalsIn(changed).forEach(total -> total.isChanged = false);
+        for (int number = changed.nextSetBit(0); number >= 0; number = changed.nextSetBit(number + 1)) {
+            byNumber.get(number).isChanged = false;
+        }
         changed.clear();
         firstUnwrittenSerial = firstSerial + closed.size();
     }

@@ -41,7 +41,11 @@ public record Payer(String tenant, long tenantId) implements Comparable<Payer> {
     }
 
     /** A node has a tenant's name in several journals' ledgers, and keeps one copy. */
+    Payer withSharedName() {
+        return new Payer(tenant.intern(), tenantId);
+    }
+
     static Payer read(ByteReader in) {
-        return new Payer(in.string().intern(), in.int64());
+        return new Payer(in.string(), in.int64());
     }
 }
