@@ -79,6 +79,27 @@ bin/failover peak --nodes 3 --node-cores 4 --tenants 3000 --hot-tenants 6 --rate
 The door asks three nodes for the controller's verdicts, a third of the list apart. With nine nodes numbered across three zones in turn, all three were in one zone, whose loss would have left the door to its slower checks.
 They are now chosen by rack. This was found by reading.
 
+## The throttle, switched off
+
+One cluster of six nodes with two cores had a switch patched into `HandoverThrottle`, and restarted a node in each mode. It carried 170,000 messages a second, for 2,000 tenants, of which 40 also had Java's clients.
+The figures are of the return alone. Each is one restart, on a host that other programs shared.
+
+| a node gets its journals | bad seconds | worst quiet p99, ms | generator's longest wait, ms | Java's, ms | ready after SIGTERM, s |
+|---|--:|--:|--:|--:|--:|
+| Each as soon as it is in sync there | 3 | 1,753 | 1,819 | 350 | 7 |
+| All at once, when it has caught up | 1 or more | 494 or more | 1,073 or more | 471 | 10 |
+| As in 0.4.0 | 0, 1 | 47, 50 | 199, 187 | 241, 292 | 25, 25 |
+| **Two places a second, once it has caught up** | 0 | 47 | 315 | 246 | 20 |
+
+The next stop began two seconds into the second row's return, so only those two count.
+
+**So the pace earns its place.** Without it the new process filled both its cores for 1.5 s: a third of a core went to the compiler, another to handshakes, and the engine waited for a core longer than it ran.
+
+**Two of its rules didn't, and are gone.** One slowed the return while the node committed later than its peers. That was a second answer to what capacity already judges, and such a node got all its journals anyway. The other allowed only one journal in the first second.
+Without it, the first hot journals' slowest write took 315 ms instead of 138 to 199.
+
+The patience of five seconds stays. Without it, one replica that never catches up would keep its node from leading anything, and a move to that node from ending.
+
 ## The rules in 0.4.0
 
 A node leads nothing while it takes on its replicas, or copies what it has missed. Once it is in sync everywhere, it gets two journals a second, hot ones first.

@@ -1,5 +1,5 @@
 # A stop in turns
-<!-- index: Replication and health | a stopping node's tenants all logged in at once; spreading its journals over 2 s gave locked jobs away, and was undone -->
+<!-- index: Replication and health | a stopping node's tenants all logged in at once; spreading its journals over 2 s gave locked jobs away, was undone, and is back with a time that follows its connections -->
 
 **Problem.** In a rolling restart, the longest wait of every node's turn came as it stopped: 0.7 to 1.3 s, with a quiet p99 of 520 to 810 ms in that second.
 The handovers were quick. All 15 journals had new leaders 50 to 100 ms after their last entries. But 330 tenants then logged in twice each, and the last was in after 0.8 s.
@@ -38,3 +38,30 @@ A journal's turn, of up to 2 s, came before its wait for running jobs, of up to 
 A longer wait would bring a stop too near its limit of 10 s. Waiting for jobs *during* the turn is the thing to try next.
 
 Since 0.5.0, [a stop saves its locks first](no-timer-saves-a-lock.md), so a turn that comes late can't lose one. `LocksAtPlannedStepsTest` guards that.
+
+## The second try
+
+[A stock client's wait](../experiments/where-a-stock-clients-wait-goes.md) turned out to be mostly its login, in a queue of others. So the turns came back (`StopTurns`), with four changes.
+
+| | the first try | now | why |
+|---|---|---|---|
+| How long | 2 s, for journals with many writes | 3 ms for each of the node's connections, 2 s at most | Logins follow connections. A hundred consumers that wait for a rare message are as much of a crowd as a hundred writers. A node with few clients stops as quickly as before |
+| From when | The controller's commit | SIGTERM | A slow controller can't add to the turns |
+| Journals with workers | Waited for their turn, and then for their jobs | Go at once | A stopping node lends nothing, so workers would idle through the turn. And the two waits can't add up to more than 3 s |
+| The active controller's own handover | Right after the last journal | After the 300 ms for which clients are told the new leaders | Each SCRAM login waits for the controller's word that the password is current. Not timed by itself |
+
+Six nodes of two cores, with 2,000 tenants, of which 24 or 40 also had Java's clients. The rate was 150,000 a second for the first row, and 170,000 for the others. Each figure is one stop, and other programs shared the host.
+
+| quiet journals go | bad seconds of the stop | worst second's quiet p99, ms | generator's longest wait, ms | Java's longest write; read, ms |
+|---|--:|--:|--:|--:|
+| Together | 2, 1, 1 | 473, 447, 383 | 799, 745, 721 | 396; 524, 193; 374, 142; 141 |
+| Over 1 s | 1 | 81 | 354 | 127; 278 |
+| **Over 2 s** | 1, 0, 0 | 63, 43, 40 | 213, 177, 158 | 205; 349, 143; 217, 115; 238 |
+
+| not chosen | why |
+|---|---|
+| Journals with workers take turns too, and their jobs are waited for meanwhile | It keeps the stop gentle where every journal has a queue. But all those workers would get nothing for up to 2 s, where today they wait only if a job is running |
+| Over 4 s | With a slow controller and slow disks, a stop already comes near its 10 s |
+| A waiting fetch stays with the old leader until its partition has a message | That spreads consumers' logins by itself. But a reader would then log in after the writer, instead of beside it |
+
+**Cost.** A node with 700 connections or more takes 2 s longer to stop. If most of its journals have workers, it stops as abruptly as 0.4.0 did. A kill still sends all tenants at once.
