@@ -54,6 +54,33 @@ A script changed the threads' niceness every 4 s, in three runs at 100,000 to 12
 **Chosen:** the fourth (`SchedulerHints`), but with the compiler, the collector's concurrent threads and the readers at 4, and the controller's and the groups' threads left alone.
 A node whose loops rest, since it has two cores or fewer, keeps its niceness. There it would make way for other nodes, and [safepoints would take longer](a-starved-engine-goes-first.md).
 
+### The niceness, tried again for 0.5.0
+
+A review suspected it of inverting priorities. One cluster carried 170,000 a node with everything on, while a script changed the niceness every 5 s, for four rounds. Figures are the quiet p99 of single seconds, in ms.
+The machine's other cores were busy, and the generator was 19 ms late at its own p99.
+
+| | median | worst |
+|---|--:|--:|
+| As it is | 40 | 72 |
+| No niceness | 41 | 118 |
+| Only background threads, at 10 | 45 | 78 |
+| Client loops and links at 0, the compiler at 4, background at 5 | 43 | 115 |
+
+That shows neither a gain nor a harm, so the earlier measurement stands. Its one proven harm, a storage thread's wait for CPU that passed for a stalled disk, was mended where the disk is judged.
+
+## What a pause copies
+
+A pause of 13 ms copied 18 MB, of which only 4.7 had been made since the last one. It also scanned 30,000 cards, and 21,000 of them stayed dirty, since they pointed at those survivors.
+Three nodes of one cluster had different flags, at 130,000 a node with heaps of 1 GiB, in one run. These are their last twenty pauses.
+
+| | mean pause, ms | promoted by each, MB |
+|---|--:|--:|
+| Promotion after 15 collections, the JVM's default | 11.6 | 0.2 |
+| **After one** | 8.7 | 0.5 |
+| That, with cards of 128 bytes | 8.2 | 0.4 |
+
+The second was chosen. At that rate a marking cycle comes about every half hour. Smaller cards are within the noise, and take four times the memory.
+
 ## Smaller changes
 
 These are from profiles on a busy machine, in ms of a node's CPU a second. None moves the p99 by more than the noise between runs, so none was timed by itself.
