@@ -3,6 +3,7 @@ package quire.replication;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import quire.flow.RejoinBudget;
 import quire.flow.BackgroundBudget;
 import quire.flow.Work;
 import quire.model.Headroom;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import quire.flow.RejoinPace;
 import quire.flow.Work;
 import quire.flow.WriteWaits;
 import quire.model.Headroom;

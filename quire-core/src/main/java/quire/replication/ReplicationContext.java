@@ -1,5 +1,6 @@
 package quire.replication;
 
+import quire.flow.RejoinPace;
 import quire.flow.BackgroundBudget;
 import quire.model.Headroom;
 import quire.model.Network;

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.flow.RejoinPace;
 import quire.flow.BackgroundBudget;
 import quire.model.Headroom;
 import quire.model.Message;

@@ -10,10 +10,10 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quire.flow.SendBacklog;
 import quire.model.Message;
 import quire.model.metadata.Address;
 import quire.model.metadata.Member;
-import quire.peer.shaping.Shaper;
 import quire.protocol.MessageCodec;
 
 /** The way to one node on one lane. It uses whichever connection came first, and dials when there is none. */

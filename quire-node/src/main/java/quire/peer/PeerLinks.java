@@ -24,7 +24,6 @@ import quire.model.metadata.Member;
 import quire.model.metadata.NodeInfo;
 import quire.model.metadata.Topology;
 import quire.pacing.PacedLoop;
-import quire.peer.shaping.Shaper;
 import quire.protocol.LinkMessage;
 import quire.protocol.MessageCodec;
 import quire.protocol.ReplicationMessage;
@@ -353,7 +352,7 @@ public final class PeerLinks implements Network {
     }
 
     /** A node that gets no bulk bytes shows whether a queue is at this node's own way out. */
-    private void probe(IntSet busyNodes) {
+    private void probe(Set<Integer> busyNodes) {
         busyNodes.forEach(node -> probe(link(node, Message.Lane.DATA)));
         for (int node : topology.nodes().keySet()) {
             if (!busyNodes.contains(node)

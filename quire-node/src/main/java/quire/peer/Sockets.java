@@ -23,6 +23,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quire.flow.SendBacklog;
 import quire.model.WatchedFuture;
 import quire.model.metadata.Address;
 import quire.pacing.TcpInfo;

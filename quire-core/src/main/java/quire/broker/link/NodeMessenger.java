@@ -12,7 +12,7 @@ import quire.model.metadata.JournalRequest;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.protocol.ControlMessage;
-import quire.replication.RejoinPace;
+import quire.flow.RejoinPace;
 import quire.replication.ReplicationContext;
 import quire.spi.PeerCalls;
 

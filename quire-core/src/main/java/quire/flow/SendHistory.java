@@ -1,4 +1,4 @@
-package quire.peer.shaping;
+package quire.flow;
 
 import java.util.ArrayDeque;
 

@@ -1,4 +1,4 @@
-package quire.peer.shaping;
+package quire.flow;
 
 /** The least of the values added in the latest period and in the one before it. */
 final class RecentMinimum {

@@ -1,4 +1,4 @@
-package quire.peer.shaping;
+package quire.peer;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

@@ -1,4 +1,4 @@
-package quire.replication;
+package quire.flow;
 
 import quire.model.Ticks;
 

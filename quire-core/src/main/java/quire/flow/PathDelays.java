@@ -1,4 +1,4 @@
-package quire.peer.shaping;
+package quire.flow;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -10,8 +10,6 @@ final class PathDelays {
 
     /** The delay with no queue is forgotten, since clocks drift and routes change. */
     private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-    private static final long COMPARABLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final class Path {
         final RecentMinimum baseDelay = new RecentMinimum(BASE_PERIOD_NANOS);
@@ -35,7 +33,7 @@ final class PathDelays {
     long leastQueueBeside(int node, long sentNanos) {
         long least = Long.MAX_VALUE;
         for (var entry : paths.entrySet()) {
-            if (entry.getKey() != node && Math.abs(sentNanos - entry.getValue().probedNanos) < COMPARABLE_NANOS) {
+            if (entry.getKey() != node && Math.abs(sentNanos - entry.getValue().probedNanos) < Pacer.RELAXED_PROBE_NANOS) {
                 least = Math.min(least, entry.getValue().queueNanos);
             }
         }

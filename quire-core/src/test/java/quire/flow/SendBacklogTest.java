@@ -1,4 +1,4 @@
-package quire.peer;
+package quire.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

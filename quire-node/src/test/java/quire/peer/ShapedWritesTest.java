@@ -1,4 +1,4 @@
-package quire.peer.shaping;
+package quire.peer;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package quire.peer.shaping;
+package quire.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,12 +10,13 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs the budget against a model of links that are first-in, first-out queues, 5 ms from nodes with other clocks. */
-class SendBudgetTest {
+/** Runs the pacer against a model of links that are first-in, first-out queues, 5 ms from nodes with other clocks. */
+class PacerTest {
     private static final long MILLI = 1_000_000;
     private static final int IDLE_NODE = 2;
 
@@ -42,8 +43,12 @@ class SendBudgetTest {
     }
 
     private final Random random = new Random(1);
-    private final SendBudget budget = new SendBudget(0);
-    private final List<SendBudget.Flow> flows = List.of(budget.addFlow(0, 0), budget.addFlow(1, 0));
+    private final Pacer pacer = new Pacer(0, _ -> List.of(0, 1, IDLE_NODE).forEach(this::probe));
+    private final long[] waitingBytes = new long[2];
+    private final long[] grantedBytes = new long[2];
+    private final List<Pacer.Flow> flows = IntStream.range(0, 2)
+            .mapToObj(node -> pacer.open(node, 0, bytes -> grantedBytes[node] = bytes))
+            .toList();
     private final PriorityQueue<Report> reports = new PriorityQueue<>(Comparator.comparingLong(Report::dueNanos));
     private final long[] lastReadNanos = new long[3];
     private List<Bottleneck> paths = List.of();
@@ -59,7 +64,7 @@ class SendBudgetTest {
     /** What a flow wants to send. By default there is always more, as far as a window lets it in. */
     private IntToLongFunction demand = flow -> paths.get(flow).queueNanos(nowNanos) > 250 * MILLI
             ? 0
-            : Math.max(0, (1 << 20) - flows.get(flow).waitingBytes);
+            : Math.max(0, (1 << 20) - waitingBytes[flow]);
 
     @ParameterizedTest
     @ValueSource(ints = {50, 100, 300, 1000, 10_000})
@@ -117,7 +122,7 @@ class SendBudgetTest {
     void aReceiverThatIsShortOfCpuIsNotTakenForAFullLink(int longestWaitMillis) {
         shareOneLink(100_000);
         reading = arrived -> arrived + random.nextLong(longestWaitMillis * MILLI);
-        demand = flow -> Math.min(200_000, (4 << 20) - flows.get(flow).waitingBytes);
+        demand = flow -> Math.min(200_000, (4 << 20) - waitingBytes[flow]);
         run(3);
 
         assertThat(run(30).megabytesPerSecond()[0]).isGreaterThan(190);
@@ -142,6 +147,18 @@ class SendBudgetTest {
         reading = arrived -> arrived + 20 * MILLI;
 
         assertThat(run(10).megabytesPerSecond()[0]).isGreaterThan(45);
+    }
+
+    @Test
+    void aPathThatGrowsALittleLongerIsStillPaced() {
+        shareOneLink(1000);
+        run(3);
+
+        reading = arrived -> arrived + 4 * MILLI;
+
+        Result result = run(10);
+        assertThat(result.part()).isGreaterThan(0.9);
+        assertThat(result.queueP99Millis()).isLessThan(20);
     }
 
     @Test
@@ -192,7 +209,18 @@ class SendBudgetTest {
         };
         run(3);
 
-        assertThat(run(30).part()).isGreaterThan(0.6);
+        assertThat(run(30).part()).isGreaterThan(0.72);
+    }
+
+    @Test
+    void aLinkThatHasNarrowedTenfoldHasNoQueueASecondLater() {
+        shareOneLink(2000);
+        run(5);
+
+        paths.getFirst().bytesPerNano /= 10;
+        run(1);
+
+        assertThat(run(2).queueP99Millis()).isLessThan(20);
     }
 
     @Test
@@ -227,23 +255,25 @@ class SendBudgetTest {
             weather.run();
             while (!reports.isEmpty() && reports.element().dueNanos() <= nowNanos) {
                 Report report = reports.remove();
-                budget.onReport(report.node(), report.sentNanos(), report.arrivedNanos());
+                pacer.onReport(report.node(), report.sentNanos(), report.arrivedNanos());
             }
-            flows.forEach(flow -> flow.waitingBytes += demand.applyAsLong(flow.node));
+            for (int node = 0; node < flows.size(); node++) {
+                long bytes = demand.applyAsLong(node);
+                waitingBytes[node] += bytes;
+                flows.get(node).add(bytes);
+            }
             queues.add(paths.getFirst().queueNanos(nowNanos));
-            if (step % turnMillis != 0 || flows.stream().allMatch(flow -> flow.waitingBytes == 0)) {
+            if (step % turnMillis != 0 || Arrays.stream(waitingBytes).sum() == 0) {
                 continue;
             }
-            budget.grant(nowNanos);
-            if (budget.takeProbe(nowNanos)) {
-                List.of(0, 1, IDLE_NODE).forEach(this::probe);
-            }
-            for (SendBudget.Flow flow : flows) {
-                long bytes = Math.min(flow.waitingBytes, flow.grantedBytes);
-                flow.waitingBytes -= bytes;
-                paths.get(flow.node).carry(bytes, nowNanos);
-                sent[flow.node] += bytes / 1e6 / seconds;
-                carried += paths.get(flow.node) == paths.getFirst() ? bytes : 0;
+            Arrays.fill(grantedBytes, 0);
+            pacer.step(nowNanos);
+            for (int node = 0; node < flows.size(); node++) {
+                long bytes = grantedBytes[node];
+                waitingBytes[node] -= bytes;
+                paths.get(node).carry(bytes, nowNanos);
+                sent[node] += bytes / 1e6 / seconds;
+                carried += paths.get(node) == paths.getFirst() ? bytes : 0;
             }
         }
         queues.sort(null);

@@ -1,9 +1,9 @@
-package quire.replication;
+package quire.flow;
 
 import quire.model.Ticks;
 
 /** What one journal may append while a {@link RejoinPace} makes room for its follower: half of what that follower flushes. */
-final class RejoinBudget {
+public final class RejoinBudget {
     /** So much may be appended in any tick, which lets quiet tenants' writes through. */
     private static final int TRICKLE_BYTES = 8 << 10;
 
@@ -18,12 +18,12 @@ final class RejoinBudget {
     private int owingTicks;
     private long appendedInTickBytes;
 
-    RejoinBudget(RejoinPace pace) {
+    public RejoinBudget(RejoinPace pace) {
         this.pace = pace;
     }
 
     /** @param rejoining whether the follower is being fed, and commits would wait for it if it caught up */
-    void tick(boolean rejoining) {
+    public void tick(boolean rejoining) {
         isRejoining = rejoining;
         appendedInTickBytes = 0;
         owingTicks = owedBytes > 0 ? owingTicks + 1 : 0;
@@ -32,13 +32,13 @@ final class RejoinBudget {
         }
     }
 
-    void noteSaturated() {
+    public void noteSaturated() {
         if (isRejoining) {
             pace.noteSaturated();
         }
     }
 
-    void onAppended(int bytes) {
+    public void onAppended(int bytes) {
         if (isRejoining) {
             pace.onAppended(bytes);
             owingTicks = owedBytes > 0 ? owingTicks : 0;
@@ -47,14 +47,14 @@ final class RejoinBudget {
         }
     }
 
-    void onFlushed(int bytes) {
+    public void onFlushed(int bytes) {
         if (isRejoining) {
             pace.onFlushed(bytes);
             owedBytes -= bytes;
         }
     }
 
-    boolean holdsBack(int bytes) {
+    public boolean holdsBack(int bytes) {
         return pace.isPacing() && owedBytes > 0 && appendedInTickBytes + bytes > TRICKLE_BYTES;
     }
 }

@@ -1,10 +1,10 @@
-package quire.peer;
+package quire.flow;
 
 import java.util.function.Supplier;
 import quire.model.Ticks;
 
 /** Tells a connection that is full, whose bytes wait but flow, from one that is idle, keeps up, or gets next to nothing through. */
-final class SendBacklog {
+public final class SendBacklog {
     private static final int LEAST_STANDING_BYTES = 64 << 10;
 
     /** A connection that carries less in a second is failing, however much it is given. */
@@ -14,8 +14,8 @@ final class SendBacklog {
     private static final int HOLD_TICKS = Ticks.ofMillis(600);
 
     /** @param deliveredBytes that the other machine has ever acknowledged */
-    record Reading(long deliveredBytes, long undeliveredBytes) {
-        static final Reading NONE = new Reading(0, 0);
+    public record Reading(long deliveredBytes, long undeliveredBytes) {
+        public static final Reading NONE = new Reading(0, 0);
     }
 
     private Reading last = Reading.NONE;
@@ -26,12 +26,12 @@ final class SendBacklog {
     private double recentBytes;
     private int fullTicksLeft;
 
-    void onSent(int bytes) {
+    public void onSent(int bytes) {
         unreadBytes += bytes;
     }
 
     /** @param kernel asked only if enough has been sent for a backlog, since asking costs a system call */
-    void tick(Supplier<Reading> kernel) {
+    public void tick(Supplier<Reading> kernel) {
         if (last.undeliveredBytes() + unreadBytes < LEAST_STANDING_BYTES) {
             tick(last);
         } else {
@@ -49,7 +49,7 @@ final class SendBacklog {
         last = now;
     }
 
-    boolean isFull() {
+    public boolean isFull() {
         return fullTicksLeft > 0;
     }
 }
