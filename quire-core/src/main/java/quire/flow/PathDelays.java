@@ -33,7 +33,8 @@ final class PathDelays {
     long leastQueueBeside(int node, long sentNanos) {
         long least = Long.MAX_VALUE;
         for (var entry : paths.entrySet()) {
-            if (entry.getKey() != node && Math.abs(sentNanos - entry.getValue().probedNanos) < Pacer.RELAXED_PROBE_NANOS) {
+            if (entry.getKey() != node
+                    && Math.abs(sentNanos - entry.getValue().probedNanos) < Pacer.RELAXED_PROBE_NANOS) {
                 least = Math.min(least, entry.getValue().queueNanos);
             }
         }

@@ -1,7 +1,7 @@
 package quire.replication;
 
-import quire.flow.RejoinPace;
 import quire.flow.BackgroundBudget;
+import quire.flow.RejoinPace;
 import quire.model.Headroom;
 import quire.model.Network;
 import quire.model.metadata.JournalRequest;

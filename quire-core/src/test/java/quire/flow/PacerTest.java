@@ -62,9 +62,8 @@ class PacerTest {
     private Runnable weather = () -> {};
 
     /** What a flow wants to send. By default there is always more, as far as a window lets it in. */
-    private IntToLongFunction demand = flow -> paths.get(flow).queueNanos(nowNanos) > 250 * MILLI
-            ? 0
-            : Math.max(0, (1 << 20) - waitingBytes[flow]);
+    private IntToLongFunction demand = flow ->
+            paths.get(flow).queueNanos(nowNanos) > 250 * MILLI ? 0 : Math.max(0, (1 << 20) - waitingBytes[flow]);
 
     @ParameterizedTest
     @ValueSource(ints = {50, 100, 300, 1000, 10_000})

@@ -104,6 +104,16 @@ public final class Blueprint {
         return this;
     }
 
+    public Blueprint windowBytes(int bytes) {
+        windowBytes = bytes;
+        return this;
+    }
+
+    public Blueprint oneWay(Duration delay) {
+        networkMicros = World.micros(delay);
+        return this;
+    }
+
     public Blueprint catchUpBytesPerSecond(long bytes) {
         catchUpBytesPerSecond = bytes;
         return this;

@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import quire.model.Message;
@@ -87,9 +89,11 @@ public final class SimulatedNetwork {
     private final long[] blockedUntil;
     private final long[][] bytesPerSecond;
     private final RandomStream[] streams;
+    private final Map<Integer, CappedUplink> uplinks = new HashMap<>();
     private final List<Hold> holds = new ArrayList<>();
     private ObjIntConsumer<Envelope> meter = (_, _) -> {};
     private int firstUnreportedJournal = Integer.MAX_VALUE;
+    private long uplinkBytesPerSecond;
     private double loss;
     private double duplication;
     private double straggling;
@@ -168,7 +172,23 @@ public final class SimulatedNetwork {
         bytesPerSecond[from.id()][to.id()] = newBytesPerSecond;
     }
 
+    /** All that any one node sends to the others shares so much from now on, and is paced. It can be changed, but not lifted. */
+    public void capUplinks(long newBytesPerSecond) {
+        uplinkBytesPerSecond = newBytesPerSecond;
+    }
+
+    CappedUplink uplinkOf(NodeProcess sender) {
+        return uplinks.compute(
+                sender.member.node(),
+                (_, known) -> known != null && known.sender == sender
+                        ? known
+                        : new CappedUplink(cluster, sender, () -> uplinkBytesPerSecond));
+    }
+
     boolean isFull(int from, int to) {
+        if (uplinks.get(from) instanceof CappedUplink uplink) {
+            return uplink.isFull(to);
+        }
         return bytesPerSecond[from][to] > 0
                 && connects(from, to)
                 && Arrays.stream(Message.Lane.values())
@@ -180,6 +200,9 @@ public final class SimulatedNetwork {
     }
 
     private long waitingBytes(int from, int to, Message.Lane lane) {
+        if (uplinks.get(from) instanceof CappedUplink uplink) {
+            return uplink.waitingBytes(to, lane);
+        }
         long micros = Math.max(0, lastArrival[link(from, to, lane)] - world.now());
         return from == to ? 0 : (long) ((double) micros * bytesPerSecond[from][to] / World.SECOND);
     }
@@ -306,6 +329,10 @@ public final class SimulatedNetwork {
         }
         if (from != to && straggling > 0 && random.chance(straggling)) {
             world.after(random.between(latency, 3 * World.SECOND), arrival);
+            return;
+        }
+        if (from != to && uplinkBytesPerSecond > 0) {
+            uplinkOf(sender).send(to, lane, bytes.length, arrival);
             return;
         }
         long delay = from == to ? 1 : random.nextLong(latency / 2, latency) + addedMicros[link];

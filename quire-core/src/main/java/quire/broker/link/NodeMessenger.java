@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import quire.broker.status.Telemetry;
 import quire.flow.BackgroundBudget;
+import quire.flow.RejoinPace;
 import quire.model.Message;
 import quire.model.Network;
 import quire.model.ToController;
@@ -12,7 +13,6 @@ import quire.model.metadata.JournalRequest;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.protocol.ControlMessage;
-import quire.flow.RejoinPace;
 import quire.replication.ReplicationContext;
 import quire.spi.PeerCalls;
 
