@@ -15,8 +15,6 @@ import quire.model.WatchedFuture;
  * <p>A piece of any size may go unless its kind is in debt. Any thread may call it, but for the methods that say otherwise.
  */
 public final class BackgroundBudget {
-    private static final int LAST_SECOND = (1 << Ticks.PER_SECOND) - 1;
-
     private final LongSupplier nanos;
     private final QuietDelay delay = new QuietDelay();
     private final WriteWaits waits = new WriteWaits();
@@ -24,9 +22,7 @@ public final class BackgroundBudget {
     private final long[] grownBytes = new long[Work.values().length];
     private final AtomicInteger waiting = new AtomicInteger();
 
-    /** A bit for each tick, the latest lowest. */
-    private volatile int lateTicks;
-
+    private volatile boolean isLate;
     private volatile long lateTicksEver;
     private volatile long overloadedTicksEver;
     private volatile boolean isOverloaded;
@@ -92,14 +88,13 @@ public final class BackgroundBudget {
     public void tick() {
         waits.tick();
         boolean isAnyHeldBack = delay.isAnyHeldBack();
-        QuietDelay.Verdict verdict = delay.tick();
-        int late = verdict == QuietDelay.Verdict.LATE ? 1 : 0;
-        lateTicks = (lateTicks << 1 | late) & LAST_SECOND;
-        lateTicksEver = lateTicksEver + late;
-        isOverloaded = isAnyHeldBack && areQuietWritesLate();
+        delay.tick();
+        isLate = delay.isLate();
+        lateTicksEver = lateTicksEver + (isLate ? 1 : 0);
+        isOverloaded = isAnyHeldBack && isLate;
         overloadedTicksEver = overloadedTicksEver + (isOverloaded ? 1 : 0);
         for (int work = 0; work < rates.length; work++) {
-            rates[work].tick(verdict, grownBytes[work], nanos.getAsLong());
+            rates[work].tick(delay.warning(), grownBytes[work], nanos.getAsLong());
             grownBytes[work] = 0;
         }
         runWaiting();
@@ -121,12 +116,12 @@ public final class BackgroundBudget {
         }
     }
 
-    /** Whether quiet writes have missed their aim in the last second more often than one pause would explain. */
+    /** See {@link QuietDelay}. It stays true until the windows have had the time to grow back. */
     public boolean areQuietWritesLate() {
-        return Integer.bitCount(lateTicks) > 2;
+        return isLate;
     }
 
-    /** Since the node started, in ticks in which quiet writes missed their aim. */
+    /** Since the node started. */
     public double lateSeconds() {
         return (double) lateTicksEver / Ticks.PER_SECOND;
     }

@@ -1,51 +1,84 @@
 package quire.flow;
 
+import java.util.Arrays;
 import quire.model.Ticks;
 
 /**
- * Says at each tick whether the quiet journals that this node leads met the aim. For the engine thread.
+ * The one meaning of "late" on a node: most of the quiet writes that it leads have queued for longer than the aim, tick after tick.
+ * Only then are tenants held back, since a slow minority may be the network's or the host's doing. Background work has floors, and
+ * so can afford to give way at the {@linkplain #warning first sign}. For the engine thread.
  *
- * <p>The aim is fixed, and is for time spent queueing. A commit also takes a round trip and a flush, and may wait for the one
- * before it, so twice the last minute's fastest commit doesn't count. Load can't teach it to bear more, as it could if an
- * average were taken: a busy node still has some fast commits. Behind a flood it may have none, so that time isn't counted in the minute.
+ * <p>The aim is fixed, and is for time spent queueing. A commit also takes a round trip and a flush, and may wait for the one before
+ * it, so twice the last minute's fastest commit doesn't count. Nor, for a while, does a delay that stayed when the windows had closed.
+ * See journal/decisions/one-meaning-of-late.md.
  */
 public final class QuietDelay {
-    public enum Verdict {
+    enum Verdict {
         /** There are no quiet writes to spare. */
         IDLE,
         ON_TIME,
+        /** Too soon to say, or nothing has committed since a slow tick. */
+        UNKNOWN,
         LATE,
-        /** Nothing has committed since a late tick. */
-        UNKNOWN
+        /** They stayed late though the windows had closed, so busy tenants aren't the cause. It lasts one tick. */
+        EXCUSED
     }
 
     /** Half of what quiet tenants are to see at their p99, which includes the front end and the network. */
-    static final long AIM_NANOS = 25_000_000;
+    private static final long AIM_NANOS = 25_000_000;
 
-    private static final int COMMITS_PER_LATE_ONE = 10;
-    private static final int IDLE_TICKS = Ticks.PER_SECOND;
-    private static final int HALF_MEMORY_TICKS = 30 * Ticks.PER_SECOND;
+    /** A machine that stalls now and then makes commits slow too. That calls for more room, to make up what gathered meanwhile. */
+    private static final int STANDING_TICKS = 3;
+
+    /** How long an excuse lasts, and half of the time for which the fastest commit is remembered. */
+    private static final int MEMORY_TICKS = 30 * Ticks.PER_SECOND;
+
+    /** A window takes three steps of growth to undo one cut. */
+    private static final int STEPS_PER_CUT = 3;
+
+    /** After so many, the windows have been at their least for over half a second. */
+    private static final int CUTS_IN_VAIN = 16;
+
+    private static final int COMMITS_PER_SLOW_ONE = 10;
     private static final long NONE = Long.MAX_VALUE;
 
+    /** The tick's latest delays. */
+    private final long[] sampleNanos = new long[256];
+
+    private int commits;
+    private int slowCommits;
+    private int emptyTicks = Ticks.PER_SECOND;
+    private int slowTicks;
     private long fastestNanos = NONE;
     private long earlierFastestNanos = NONE;
-    private int busyTicks;
-    private int emptyTicks = IDLE_TICKS;
-    private int commits;
-    private int lateCommits;
-    private boolean wereMostLate;
+    private int rememberedTicks;
+
+    /** The steps of growth that would undo the cuts so far. */
+    private int owedSteps;
+
+    /** The least of the late ticks' medians, since nothing was owed. */
+    private long standingNanos = NONE;
+
+    private long excusedNanos;
+    private int excusedTicksLeft;
     private boolean isAnyHeldBack;
     private boolean hasAvoidableQueue;
     private Verdict verdict = Verdict.IDLE;
+    private Verdict warning = Verdict.IDLE;
 
-    /**
-     * As of the last tick, and late only if most commits were, as they are behind a queue. A late tenth may be the network's or the
-     * host's doing, which holding tenants back wouldn't change.
-     */
-    public Verdict verdictOnMost() {
-        return verdict == Verdict.LATE || verdict == Verdict.UNKNOWN
-                ? (wereMostLate ? verdict : Verdict.ON_TIME)
-                : verdict;
+    /** As of the last tick. */
+    Verdict verdict() {
+        return verdict;
+    }
+
+    /** As of the last tick, and late if a tenth of its commits missed the aim. Nothing is excused. */
+    Verdict warning() {
+        return warning;
+    }
+
+    /** Whether they are late, or were so lately that the windows haven't grown back. */
+    boolean isLate() {
+        return owedSteps > 0;
     }
 
     /**
@@ -53,7 +86,7 @@ public final class QuietDelay {
      *
      * @param couldHaveLess whether such tenants have more than their least room, so that commits could be made faster
      */
-    public void noteHeldBack(boolean couldHaveLess) {
+    void noteHeldBack(boolean couldHaveLess) {
         isAnyHeldBack = true;
         hasAvoidableQueue |= couldHaveLess;
     }
@@ -65,29 +98,69 @@ public final class QuietDelay {
 
     void onCommit(long delayNanos) {
         fastestNanos = Math.min(fastestNanos, delayNanos);
-        commits++;
-        if (delayNanos > AIM_NANOS + 2 * Math.min(fastestNanos, earlierFastestNanos)) {
-            lateCommits++;
-        }
+        sampleNanos[commits++ % sampleNanos.length] = delayNanos;
+        slowCommits += delayNanos > AIM_NANOS + pathNanos() ? 1 : 0;
     }
 
-    Verdict tick() {
+    private long pathNanos() {
+        return 2 * Math.min(fastestNanos, earlierFastestNanos);
+    }
+
+    void tick() {
+        if (excusedTicksLeft > 0 && --excusedTicksLeft == 0) {
+            excusedNanos = 0;
+        }
         if (commits > 0) {
-            verdict = COMMITS_PER_LATE_ONE * lateCommits >= commits ? Verdict.LATE : Verdict.ON_TIME;
-            wereMostLate = 2 * lateCommits > commits;
-            emptyTicks = commits = lateCommits = 0;
-            if (!hasAvoidableQueue && ++busyTicks == HALF_MEMORY_TICKS) {
-                earlierFastestNanos = fastestNanos;
-                fastestNanos = NONE;
-                busyTicks = 0;
-            }
-        } else if (emptyTicks == IDLE_TICKS) {
-            verdict = Verdict.IDLE;
+            warning = COMMITS_PER_SLOW_ONE * slowCommits >= commits ? Verdict.LATE : Verdict.ON_TIME;
+            emptyTicks = slowCommits = 0;
+            verdict = judge(takeMedianNanos());
+            ageFastest();
+        } else if (emptyTicks == Ticks.PER_SECOND) {
+            verdict = warning = Verdict.IDLE;
+            owedSteps = slowTicks = 0;
         } else {
             emptyTicks++;
-            verdict = verdict == Verdict.LATE ? Verdict.UNKNOWN : verdict;
+            warning = warning == Verdict.LATE ? Verdict.UNKNOWN : warning;
+            verdict = slowTicks > 0 ? Verdict.UNKNOWN : Verdict.ON_TIME;
+        }
+        if (verdict == Verdict.ON_TIME) {
+            owedSteps = Math.max(0, owedSteps - 1);
         }
         isAnyHeldBack = hasAvoidableQueue = false;
-        return verdict;
+    }
+
+    private long takeMedianNanos() {
+        int count = Math.min(commits, sampleNanos.length);
+        commits = 0;
+        Arrays.sort(sampleNanos, 0, count);
+        return sampleNanos[(count - 1) / 2];
+    }
+
+    private Verdict judge(long medianNanos) {
+        if (medianNanos <= AIM_NANOS + Math.max(excusedNanos, pathNanos())) {
+            slowTicks = 0;
+            return Verdict.ON_TIME;
+        }
+        if (++slowTicks < STANDING_TICKS) {
+            return Verdict.UNKNOWN;
+        }
+        standingNanos = owedSteps == 0 ? medianNanos : Math.min(standingNanos, medianNanos);
+        owedSteps += STEPS_PER_CUT;
+        if (owedSteps < STEPS_PER_CUT * CUTS_IN_VAIN) {
+            return Verdict.LATE;
+        }
+        excusedNanos = standingNanos;
+        excusedTicksLeft = MEMORY_TICKS;
+        owedSteps = slowTicks = 0;
+        return Verdict.EXCUSED;
+    }
+
+    /** Behind a flood no commit may be fast, and the aim would rise each minute. So that time isn't counted. */
+    private void ageFastest() {
+        if (!hasAvoidableQueue && ++rememberedTicks == MEMORY_TICKS) {
+            earlierFastestNanos = fastestNanos;
+            fastestNanos = NONE;
+            rememberedTicks = 0;
+        }
     }
 }

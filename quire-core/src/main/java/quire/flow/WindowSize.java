@@ -1,27 +1,13 @@
 package quire.flow;
 
-import quire.model.Ticks;
-
 /**
  * How much an {@link InFlightWindow} admits. No fixed size will do: where commits take 50 ms busy tenants need megabytes
  * to keep up, while on a full disk or CPU those same megabytes are what a quiet write would wait behind.
  *
- * <p>So it shrinks while most quiet writes keep missing their {@linkplain QuietDelay aim}, and grows while they meet it.
+ * <p>So it shrinks while quiet writes are {@linkplain QuietDelay late}, and grows while they are on time.
  * See journal/decisions/holding-hot-tenants-back.md.
  */
 final class WindowSize {
-    /** A machine that stalls now and then makes commits late too. That calls for more room, to make up what gathered meanwhile. */
-    private static final int STANDING_TICKS = 3;
-
-    /**
-     * If quiet writes are late so often while the window is all but closed, busy tenants aren't the cause, and mustn't fall behind for
-     * good. The ticks needn't follow each other: on an uneven network, some are always on time.
-     */
-    private static final int VAIN_TICKS = Ticks.PER_SECOND;
-
-    /** They then keep at least the usual size for so long. */
-    private static final int RESPITE_TICKS = 30 * Ticks.PER_SECOND;
-
     private static final double CUT = 0.7;
     private static final double GROWTH = 1.125;
 
@@ -38,9 +24,6 @@ final class WindowSize {
     private final int leastBytes;
     private final QuietDelay quietDelay;
     private int bytes;
-    private int lateTicks;
-    private int vainTicks;
-    private int respiteTicks;
     private long releasedInTick;
     private double pathBytes;
 
@@ -77,30 +60,16 @@ final class WindowSize {
     }
 
     void tick() {
-        double factor = switch (quietDelay.verdictOnMost()) {
-            case LATE -> ++lateTicks >= STANDING_TICKS ? CUT : 1;
-            case UNKNOWN -> 1;
-            case ON_TIME, IDLE -> {
-                lateTicks = 0;
-                yield GROWTH;
-            }
+        double next = switch (quietDelay.verdict()) {
+            case LATE -> CUT * bytes;
+            case UNKNOWN -> bytes;
+            case ON_TIME, IDLE -> GROWTH * bytes;
+            case EXCUSED -> Math.max(bytes, usualBytes);
         };
         // Room that nobody uses would be the next flood's for nothing.
         int wanted = Math.clamp((long) (2 * pathBytes), usualBytes, maxBytes);
-        bytes = Math.clamp((long) (factor * bytes), isClosingInVain() ? usualBytes : leastBytes, wanted);
+        bytes = Math.clamp((long) next, leastBytes, wanted);
         releasedInTick = 0;
         pathBytes *= FADING;
-    }
-
-    private boolean isClosingInVain() {
-        respiteTicks = Math.max(0, respiteTicks - 1);
-        if (bytes >= usualBytes) {
-            vainTicks = 0;
-        } else if (bytes < 2 * leastBytes
-                && quietDelay.verdictOnMost() == QuietDelay.Verdict.LATE
-                && ++vainTicks == VAIN_TICKS) {
-            respiteTicks = RESPITE_TICKS;
-        }
-        return respiteTicks > 0;
     }
 }

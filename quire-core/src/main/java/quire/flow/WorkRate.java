@@ -86,7 +86,7 @@ final class WorkRate {
         double growth = isIdle ? GROWTH_WHEN_IDLE : GROWTH;
         multiple = switch (verdict) {
             case LATE -> Math.max(1, multiple * CUT);
-            case UNKNOWN -> multiple;
+            case UNKNOWN, EXCUSED -> multiple;
             case ON_TIME, IDLE ->
                 isHeldBack
                         ? Math.min(multiple * growth, MOST_MULTIPLE)

@@ -20,6 +20,7 @@ class BackgroundBudgetTest {
     private Work work = Work.COPY;
     private int growthPerTick;
     private int fastestMillis = 1;
+    private int lateTicks;
 
     @ParameterizedTest
     @EnumSource
@@ -50,10 +51,10 @@ class BackgroundBudgetTest {
     void workSettlesJustUnderWhatMakesQuietWritesLate() {
         IntUnaryOperator slowedByWork = mibInTick -> 5 + mibInTick;
         mibPerSecond(5, slowedByWork);
-        double lateBefore = budget.lateSeconds();
+        lateTicks = 0;
 
         assertThat(mibPerSecond(100, slowedByWork)).isBetween(120L, 220L);
-        assertThat(budget.lateSeconds() - lateBefore).isLessThan(20);
+        assertThat(lateTicks).isLessThan(20 * Ticks.PER_SECOND);
     }
 
     @Test
@@ -68,7 +69,7 @@ class BackgroundBudgetTest {
     @Test
     void withNoQuietWritesThereIsSoonNoLimit() {
         mibPerSecond(5, _ -> 60);
-        assertThat(budget.areQuietWritesLate()).isTrue();
+        assertThat(budget.bytesPerSecond(work)).isEqualTo(work.floorBytesPerSecond);
         mibPerSecond(2, _ -> -1);
 
         assertThat(mibPerSecond(1, _ -> -1)).isGreaterThan(2000);
@@ -107,6 +108,7 @@ class BackgroundBudgetTest {
             }
             budget.noteGrowth(work, growthPerTick);
             budget.tick();
+            lateTicks += budget.quietDelay().warning() == QuietDelay.Verdict.LATE ? 1 : 0;
             total += taken;
         }
         return Math.round((double) total / seconds / MIB);

@@ -6,7 +6,9 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Tenants flood hot journals, whose batches commit in order at the rate of one path. */
@@ -89,6 +91,37 @@ class WindowSizeTest {
         assertThat(budget.isOverloaded()).isTrue();
     }
 
+    @Test
+    void tenantsThatAreNotWhatMakesQuietWritesLateGetNearlyAllOfAWidePath() {
+        flood(10, List.of("hot"), 200 * MIB, _ -> 2);
+
+        var held = IntStream.range(0, 900).map(_ -> flood(1, List.of("hot"), 200 * MIB, _ -> 63));
+
+        assertThat(held.filter(bytes -> bytes == 8 * MIB).count()).isGreaterThan(750);
+        assertThat(budget.overloadedSeconds()).isLessThan(6);
+    }
+
+    @Test
+    void whatIsExcusedStillLeavesAFloodOnlyTheAimToAdd() {
+        flood(10, List.of("hot"), 50 * MIB, _ -> 2);
+        IntToDoubleFunction slowDiskFarAway = bytes -> 60 + bytes / 50e3;
+        flood(30, List.of("hot"), 50 * MIB, slowDiskFarAway);
+
+        var held = IntStream.range(0, 3000).map(_ -> flood(1, List.of("hot"), 50 * MIB, slowDiskFarAway));
+
+        assertThat(held.max().orElseThrow()).isLessThanOrEqualTo(2 * MIB);
+    }
+
+    @Test
+    void aNodeIsNotOverloadedByAMinorityOfSlowCommits() {
+        var commits = new AtomicInteger();
+
+        flood(100, List.of("hot"), 200 * MIB, _ -> commits.incrementAndGet() % 5 == 0 ? 400 : 8);
+
+        assertThat(budget.overloadedSeconds()).isZero();
+        assertThat(budget.lateSeconds()).isZero();
+    }
+
     /** Returns what the window held last. The quiet writes' delay depends on that. */
     private int flood(int ticks, List<String> tenants, int bytesPerSecond, IntToDoubleFunction quietMillis) {
         int held = 0;
@@ -104,8 +137,9 @@ class WindowSizeTest {
                 committed.merge(path.element(), BATCH, Integer::sum);
                 window.release(path.remove(), BATCH);
             }
-            if (quietMillis.applyAsDouble(held) > 0) {
-                budget.onQuietCommit((long) (quietMillis.applyAsDouble(held) * 1e6));
+            double millis = quietMillis.applyAsDouble(held);
+            if (millis > 0) {
+                budget.onQuietCommit((long) (millis * 1e6));
             }
             if (step % STEPS_PER_TICK == 0) {
                 budget.tick();

@@ -202,11 +202,16 @@ public final class Layout {
         return client.kind == Kind.STOCK || (client.kind == Kind.HOT && workload.stockHot);
     }
 
-    /** The clients of each thread. A hot stock producer can block its thread, so it shares that with no other. */
+    /**
+     * The clients of each thread. A hot stock producer can block its thread, so it shares that with no other. Clients that surge
+     * make and check megabytes at a time, which would count as the delay of any quiet tenants on their threads.
+     */
     List<List<ClientPlan>> clientsByThread() {
         List<List<ClientPlan>> threads = new ArrayList<>();
         IntStream.range(0, workload.threads).forEach(_ -> threads.add(new ArrayList<>()));
         List<ClientPlan> clients = clients();
+        int surgingThreads =
+                workload.surge == 1 || workload.stockHot ? 0 : Math.min(workload.hotClients, workload.threads / 2);
         // Each kind is balanced apart, since a quiet message costs many times what a hot one does.
         for (Kind kind : Kind.values()) {
             var ofKind = new ArrayList<>(
@@ -218,8 +223,11 @@ public final class Layout {
             if (kind == Kind.HOT && workload.stockHot) {
                 ofKind.forEach(client -> threads.add(List.of(client)));
             } else {
-                var bins = balance(ofKind, workload.threads, this::share);
-                IntStream.range(0, bins.size()).forEach(i -> threads.get(i).addAll(bins.get(i)));
+                var own = kind == Kind.HOT && surgingThreads > 0
+                        ? threads.subList(0, surgingThreads)
+                        : threads.subList(surgingThreads, workload.threads);
+                var bins = balance(ofKind, own.size(), this::share);
+                IntStream.range(0, bins.size()).forEach(i -> own.get(i).addAll(bins.get(i)));
             }
         }
         return threads;

@@ -31,7 +31,6 @@ public final class CatchUp {
     private final CatchUpBudget budget;
     private final RangePuller puller;
     private final KeptCopies kept;
-    private final CatchUpRounds rounds;
 
     /** Later rounds aren't held to the operator's rate: they carry what replication would have, and must outrun it. */
     private final boolean firstRound;
@@ -50,14 +49,13 @@ public final class CatchUp {
             CatchUpBudget budget,
             RangePuller puller,
             KeptCopies kept,
-            CatchUpRounds rounds) {
+            boolean firstRound) {
         this.journal = journal;
         this.network = network;
         this.budget = budget;
         this.puller = puller;
         this.kept = kept;
-        this.rounds = rounds;
-        this.firstRound = rounds.begin();
+        this.firstRound = firstRound;
     }
 
     /** False while it waits for its turn. */
@@ -110,7 +108,6 @@ public final class CatchUp {
         int bytes = puller.onBatches(batches);
         if (bytes >= 0) {
             fruitlessTicks = 0;
-            rounds.onCopied(bytes);
             if (firstRound) {
                 budget.spend(bytes);
             }
@@ -142,7 +139,7 @@ public final class CatchUp {
         hasBegun = true;
         if (target == null) {
             askForState();
-        } else if (journal.replicaSet().isShortOfCopies() || !rounds.isGivingWay()) {
+        } else {
             puller.pull(() -> budget.grantReplies(journal.id(), throttled));
         }
     }

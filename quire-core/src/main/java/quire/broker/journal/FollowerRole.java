@@ -4,11 +4,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.catchup.CatchUp;
 import quire.broker.catchup.CatchUpBudget;
-import quire.broker.catchup.CatchUpRounds;
 import quire.broker.catchup.KeptCopies;
 import quire.broker.catchup.RangePuller;
 import quire.broker.catchup.TrimPollTimer;
 import quire.broker.replica.LocalJournal;
+import quire.model.Ticks;
 import quire.partition.JournalState;
 import quire.protocol.CopyMessage;
 import quire.protocol.ReplicationMessage;
@@ -17,15 +17,18 @@ import quire.replication.ReplicationContext;
 
 /** This node's time as a follower of one leader and its direct successors: streaming their tail, or copying partitions when too far behind for that. */
 public final class FollowerRole {
+    /** A round of copying that begins sooner than this after another goes on with the same chase. */
+    private static final int CHASE_GAP_TICKS = 2 * Ticks.PER_SECOND;
+
     private final LocalJournal journal;
     private final ReplicationContext context;
     private final CatchUpBudget budget;
     private final Supplier<RangePuller> pullers;
     private final KeptCopies kept;
     private final TrimPollTimer trimPoll = new TrimPollTimer();
-    private final CatchUpRounds rounds;
     private JournalFollower follower;
     private @Nullable CatchUp catchUp;
+    private int ticksSinceRound = CHASE_GAP_TICKS;
 
     public FollowerRole(
             LocalJournal journal,
@@ -38,7 +41,6 @@ public final class FollowerRole {
         this.budget = budget;
         this.pullers = pullers;
         this.kept = kept;
-        this.rounds = new CatchUpRounds(context.background()::areQuietWritesLate);
         this.follower = beginEpoch();
     }
 
@@ -71,7 +73,8 @@ public final class FollowerRole {
             case ReplicationMessage.Probe _ -> follower.describeLog();
             case ReplicationMessage.TooFarBehind(var _, var _, long start)
             when catchUp == null && !follower.hasReached(start) -> {
-                catchUp = new CatchUp(journal, context, budget, pullers.get(), kept, rounds);
+                catchUp =
+                        new CatchUp(journal, context, budget, pullers.get(), kept, ticksSinceRound >= CHASE_GAP_TICKS);
                 catchUp.proceed();
             }
             default -> {}
@@ -108,7 +111,7 @@ public final class FollowerRole {
             journal.install(copied);
         }
         abandonCopying();
-        rounds.finish();
+        ticksSinceRound = 0;
         follower.describeLog();
         return jumps;
     }
@@ -144,7 +147,9 @@ public final class FollowerRole {
 
     public void tick() {
         pollForTrims();
-        rounds.tick(catchUp != null, journal.row().inSync().contains(journal.self()));
+        if (catchUp == null && ticksSinceRound < CHASE_GAP_TICKS) {
+            ticksSinceRound++;
+        }
         if (catchUp != null) {
             catchUp.tick();
         }
