@@ -99,7 +99,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
                 probe,
                 meter,
                 takeover,
-                new LeadershipCheck(leader, isOutOfTouch),
+                new LeadershipCheck(log, isOutOfTouch),
                 led,
                 listeners);
     }
