@@ -54,6 +54,40 @@ each comparison is between runs made one after the other.
 takes 77 to 89 ms. Loading partitions lazily would shorten the logged time, but retention visits them all as soon as the
 node joins, so it would only move the work. [Runs for storage](../experiments/runs-for-storage.md) has the result.
 
+## A third look
+
+By 0.4.0 recovery was longer than the failover again, on a busy 32-core host. `storage.py restart` ran three nodes and the generator on ten cores, at 50,000 messages a second, with the data in memory.
+
+| partitions on each node | checkpoint | recovery / failover, ms | longest that a client waited, ms |
+|---|--:|---|---|
+| 15,000 | 8 to 11 MB | **190 / 147, 214 / 86, 199 / 93** | 239, 123, 132 |
+| 150,000 | 50 to 57 MB | **429 / 137, 372 / 121, 351 / 83** | 215, 173, 134 |
+
+That failover is the quickest kind, of a process whose sockets close. After a loss of power it takes 1.5 s more. A busy host slows recovery, which computes, far more than a failover, which waits.
+
+Copies of those stores were then opened in new JVMs, with a profiler. This is the opening thread's time, in ms. Two others load and apply beside it.
+
+| | reading the checkpoint | reading the log | loading states | of which bills | applying the log | the rest |
+|---|--:|--:|--:|--:|--:|--:|
+| 15,000 | 19 | 32 | 48 | 18 | 34 | 46 |
+| 150,000 | 26 | 15 | 157 | 122 | 22 | 45 |
+
+**Rebuilding the index is reading and applying the log,** which took 37 to 66 ms and doesn't grow with the partitions. What grows is loading states, and most of that was the tenants' bills, which came after the second look.
+Every row of a bill, in every part of the checkpoint, interned its tenant's name.
+
+| tried, five runs each on four shared cores | 15,000: median, ms | 150,000 |
+|---|--:|--:|
+| 0.4.0's way | 275 | 493 |
+| **A name is interned once for each total, and no stream is made for each part** | 281 | 408 |
+| The same, never interning | 299 | 447 |
+| The same, with the states' classes initialised beforehand | 261 | 431 |
+| The same, with `-XX:Tier3DelayOn=0` | 276 | 415 |
+
+Single runs differed by a third, so only the first change shows. In an earlier series, the AOT cache saved a seventh, stopping at the first compiler a third, and both together almost half. Nodes of two cores have both, and took 103 to 114 ms with 5,000 partitions, under load.
+
+**What binds** at a node's true share is the JVM: the profile is flat, and most of it is code that runs for the first time. Ten times that share could come under the failover only if states were loaded after the store has opened.
+That wasn't built. The node can't follow a journal without its state, so it would be back no sooner, and the verdict on lost data needs the replay. No client waits for any of this, since new leaders have nothing to rebuild.
+
 ## The rules in 0.4.0
 
 The store maps the newest checkpoint. Two threads load the replicas' states from it while a third reads and verifies the

@@ -27,4 +27,4 @@ The victim was the active controller. It was fenced after 2 s, briefly served cl
 | 0.3.0 | 4.9 s | 8.8 s |
 | a6e97662 | 5.0 s | 5.8 s |
 
-So it looks like the tail of an old weakness. The test wasn't changed.
+So it looks like the tail of an old weakness. The test wasn't changed. Clients' logs [later bore the guess out](../replication/two-waits-before-standing-down.md), for a shorter wait.
