@@ -64,10 +64,15 @@ public sealed interface ReplicationMessage extends Message {
             long timeMillis,
             List<Entry> entries)
             implements ReplicationMessage {
-        /** Acknowledgements stay on the other lane, or they would wait for the follower's own hot journals. */
+        /** Every log agrees with the leader's at its start, so this one may overtake others without seeming to follow a gap. */
+        public static Append ofRoundAlone(int journal, int epoch, long round, long timeMillis) {
+            return new Append(journal, epoch, 0, 0, 0, round, timeMillis, List.of());
+        }
+
+        /** Acknowledgements stay on the other lane, or they would wait for the follower's own hot journals. So does a round alone. */
         @Override
         public Lane laneIn(Topology topology) {
-            return topology.isHot(journal) ? Lane.HOT : lane();
+            return topology.isHot(journal) && (position > 0 || !entries.isEmpty()) ? Lane.HOT : lane();
         }
     }
 

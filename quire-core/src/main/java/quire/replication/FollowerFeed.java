@@ -11,6 +11,7 @@ import quire.model.Network;
 import quire.model.Ticks;
 import quire.model.entry.Entry;
 import quire.model.entry.JournalLog;
+import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
 import quire.model.metadata.Member;
 import quire.protocol.ReplicationMessage;
@@ -35,6 +36,7 @@ final class FollowerFeed {
     final ReplicaProgress progress;
     private final int journal;
     private final int epoch;
+    private final boolean isHot;
     private final JournalLog log;
     private final JournalClock clock;
     private final Network network;
@@ -47,7 +49,9 @@ final class FollowerFeed {
     /** The first entry that went missing on its way, until it is flushed. */
     private long gapStart = UNKNOWN;
 
+    private boolean hasFlushedInThisTick;
     private long sentRound;
+    private long roundSentAhead;
     private long sentCommittedEnd;
     private int readersTicksLeft;
     private long knownCommittedEnd;
@@ -57,6 +61,7 @@ final class FollowerFeed {
         this.progress = new ReplicaProgress(follower);
         this.journal = row.id();
         this.epoch = row.epoch();
+        this.isHot = row.kind() == JournalKind.HOT;
         this.log = log;
         this.clock = clock;
         this.network = node;
@@ -108,6 +113,7 @@ final class FollowerFeed {
         while (!unflushed.isEmpty() && unflushed.getFirst().end() <= ack.flushedEnd()) {
             int bytes = unflushed.removeFirst().bytes();
             unflushedBytes -= bytes;
+            hasFlushedInThisTick = true;
             budget.onFlushed(bytes);
         }
     }
@@ -164,6 +170,7 @@ final class FollowerFeed {
         if (!isStreaming()) {
             return;
         }
+        sendRoundAhead(round);
         while (nextPosition < log.end() && unflushedBytes < MAX_UNFLUSHED_BYTES && takesEntries) {
             boolean isBackground = isPaced && isBehind();
             if (isBackground && !background.tryTake(Work.FEED, 0)) {
@@ -187,8 +194,21 @@ final class FollowerFeed {
         }
     }
 
+    /**
+     * A consumer that is behind waits for a round at each fetch. Behind the entries on a busy hot link, it would get less than its
+     * producer sends. The answers show that the follower is alive, so they are asked for only while entries get through too.
+     */
+    private void sendRoundAhead(long round) {
+        if (isHot && hasFlushedInThisTick && !unflushed.isEmpty() && roundSentAhead < round && progress.round < round) {
+            roundSentAhead = round;
+            sentRound = round;
+            send(Append.ofRoundAlone(journal, epoch, round, clock.nowMillis()));
+        }
+    }
+
     /** Makes up for lost messages, and tells of the last commit. Sends nothing once the follower has everything. */
     void tick(long round) {
+        hasFlushedInThisTick = false;
         readersTicksLeft = Math.max(0, readersTicksLeft - 1);
         if (progress.flushedEnd > gapStart || !isStreaming()) {
             gapStart = UNKNOWN;
