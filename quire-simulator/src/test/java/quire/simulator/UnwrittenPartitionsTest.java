@@ -65,6 +65,19 @@ class UnwrittenPartitionsTest extends RestoreStory {
     }
 
     @Test
+    void oneWhoseMessagesHadAllExpiredIsNotNamedForItsMove() {
+        write(first);
+        writeFor(70_000, sibling);
+        old.bucket().refuse(key -> key.startsWith("backup/"));
+        first.moveTo(otherJournal);
+        old.runFor(ofSeconds(2));
+        refuseBackupsOf(otherJournal);
+        old.runFor(ofMillis(2 * PERIOD_MILLIS));
+
+        assertThat(restoreAcceptingLosses().missing()).isEmpty();
+    }
+
+    @Test
     void oneThatCameAndWentIsNamed() {
         comeAndGo();
 

@@ -155,7 +155,8 @@ final class RemovalSearch {
             if (!(partitions.latestOf(PieceIds.partitionOf(saved.id())) instanceof Latest latest)) {
                 // An empty piece goes as soon as it has a successor, whose journal's backup may be older. A table is
                 // left out until its first copy is whole.
-                if (!saved.extent().isEmpty() || (!saved.piece().sealed() && !kept.compacts())) {
+                if (!saved.extent().isEmpty()
+                        || (!saved.piece().sealed() && !kept.compacts() && !vanished.tookNoMore(saved))) {
                     noteGone(number);
                 }
                 continue;

@@ -1,6 +1,8 @@
 package quire.feature.tiering.backup;
 
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import quire.feature.tiering.backup.BackupFolder.Found;
@@ -16,13 +18,22 @@ import quire.model.metadata.Topic;
  * have shown one. Those from before cluster version 4 list no drops, which leaves only the inferences of {@link UnexplainedStarts}.
  */
 final class VanishedPieces {
-    private record Whole(long partitionId, int number, long endOffset) {}
+    private record Whole(long partitionId, int number, long endOffset) {
+        static Whole of(SavedPiece saved) {
+            return new Whole(
+                    PieceIds.partitionOf(saved.id()),
+                    saved.piece().number(),
+                    saved.extent().endOffset());
+        }
+    }
 
     private final SavedTopics topics;
     private final RestoredPartitions partitions;
 
     /** The wall time of each drop, which errs late. */
-    private final Map<Whole, Long> drops = new ConcurrentHashMap<>();
+    private final Map<Whole, Long> drops = new HashMap<>();
+
+    private final Set<Whole> judged = ConcurrentHashMap.newKeySet();
 
     private long forgottenMillis;
 
@@ -45,10 +56,14 @@ final class VanishedPieces {
 
     /** A piece that had ended by its journal's baseline is judged by what that shows. Any thread may tell of one. */
     void onInBaseline(SavedPiece saved) {
-        drops.remove(new Whole(
-                PieceIds.partitionOf(saved.id()),
-                saved.piece().number(),
-                saved.extent().endOffset()));
+        if (tookNoMore(saved)) {
+            judged.add(Whole.of(saved));
+        }
+    }
+
+    /** Whether it is known to have been dropped with no later message than it has there. */
+    boolean tookNoMore(SavedPiece saved) {
+        return drops.containsKey(Whole.of(saved));
     }
 
     boolean areAllListedSince(long statedMillis) {
@@ -58,7 +73,7 @@ final class VanishedPieces {
     /** The numbers of their topics, but for those whose messages from before the stated time had all expired by the latest backup. */
     LongStream topicNumbers(long statedMillis, long lastBackupMillis) {
         return drops.entrySet().stream()
-                .filter(drop -> drop.getValue() > statedMillis)
+                .filter(drop -> drop.getValue() > statedMillis && !judged.contains(drop.getKey()))
                 .map(Map.Entry::getKey)
                 .filter(piece -> topics.atFirst(Topic.numberOf(piece.partitionId)) instanceof Kept kept
                         && kept.millis() > lastBackupMillis - statedMillis
