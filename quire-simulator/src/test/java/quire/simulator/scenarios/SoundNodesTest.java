@@ -105,6 +105,24 @@ class SoundNodesTest {
                 .allSatisfy(partition -> assertThat(partition.earlierPieces()).hasSizeLessThan(6));
     }
 
+    /** Each leader sends about 1.1 MB a second. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void nodesWhoseLinksAreAllFullKeepTheirShares(int seed) {
+        var run = new Run(6, seed);
+        String large = "x".repeat(5_000);
+        run.cluster.network().capUplinks(900_000);
+
+        for (int turn = 0; turn < 1500; turn++) {
+            run.hot.forEach(partition -> partition.produceVia(partition.leader(), large));
+            run.cluster.runFor(ofMillis(10));
+            run.everCut.addAll(run.cut());
+        }
+        run.watchFor(10);
+
+        assertThat(run.everCut).isEmpty();
+    }
+
     private static final class Run {
         final SimulatedCluster cluster;
         final List<SimulatedPartition> hot;
@@ -146,7 +164,7 @@ class SoundNodesTest {
             }
         }
 
-        private List<Integer> cut() {
+        List<Integer> cut() {
             return cluster.topology().nodes().values().stream()
                     .filter(node -> node.strain().capacityPercent() < 100)
                     .map(node -> node.id())
