@@ -1,7 +1,7 @@
 """Where the time goes on separate machines: each records itself, and `table` compares them. `benchmarks/fleet` calls this.
 
   record FILE [PID-FILE METRICS-URL DIR]   appends a line every two seconds; for a node, with its threads and metrics
-  table FROM UNTIL FILE...                 between those Unix times, for the median machine, the ninth decile and the last
+  table FROM UNTIL FILE...                 between those Unix times, for the median machine, the ninth decile and the last; without rows of zeros
 """
 
 import json
@@ -17,7 +17,9 @@ from .operators import Operator
 
 EVERY_SECONDS = 2
 CORE_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
-SERIES = re.compile(r"^((?:jvm_gc_seconds|quire_(?:ack_latency|flush_latency|appended_messages|in_sync_changes|takeovers|held_back|quiet_late)).*) (\S+)$", re.MULTILINE)
+FAMILIES = "ack_latency|quiet_ack_latency|flush_latency|appended_messages|in_sync_changes|takeovers|held_back|quiet_late|write_wait|node_capacity|disk_used"
+SERIES = re.compile(rf"^((?:jvm_gc_seconds|quire_(?:{FAMILIES})).*) (\S+)$", re.MULTILINE)
+WRITE_WAITS = re.compile(r'quire_write_wait_seconds_total\{cause="(.*)",journals="(.*)"}')
 LAST_MACHINES = 3
 
 
@@ -88,6 +90,7 @@ def rows(grown):
     if not starting("ran "):
         return machine
     threads = {f"cores of {name[4:]}": count for name, count in sorted(grown.items()) if name.startswith("ran ")}
+    waits = {f"{found[2]} writes waited for {found[1]}, part of the time": part for name, part in sorted(grown.items()) if (found := WRITE_WAITS.fullmatch(name))}
     return machine | threads | {
         "the node's cores": sum(starting("ran ")),
         "the engine waited for a core, part of the time": grown["waited engine"],
@@ -98,11 +101,12 @@ def rows(grown):
         "flush p99, ms": quantile_ms(grown, "quire_flush_latency_seconds", 0.99),
         "commit p50, ms": quantile_ms(grown, "quire_ack_latency_seconds", 0.5),
         "commit p99, ms": quantile_ms(grown, "quire_ack_latency_seconds", 0.99),
+        "quiet commit p99, ms": quantile_ms(grown, "quire_quiet_ack_latency_seconds", 0.99),
         "thousand messages led a second": grown["quire_appended_messages_total"] / 1000,
         "quiet writes late, part of the time": grown["quire_quiet_late_seconds_total"],
         "busy tenants held back, part of the time": grown["quire_held_back_seconds_total"],
         "in-sync changes a minute": 60 * grown["quire_in_sync_changes_total"],
-    }
+    } | waits
 
 
 def table(start, end, *files):
@@ -113,7 +117,8 @@ def table(start, end, *files):
     for name in names:
         ranked = sorted(machine.get(name, 0) for machine in machines.values())
         figures = [ranked[len(ranked) // 2], ranked[(9 * len(ranked) - 1) // 10], ranked[-1], *(machines[each].get(name, 0) for each in last)]
-        print(f"| {name} | {' | '.join(f'{figure:.2f}' if figure < 10 else f'{figure:.0f}' for figure in figures)} |")
+        if ranked[-1] > 0:
+            print(f"| {name} | {' | '.join(f'{figure:.2f}' if figure < 10 else f'{figure:.0f}' for figure in figures)} |")
 
 
 if __name__ == "__main__":
