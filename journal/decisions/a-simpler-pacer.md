@@ -11,11 +11,13 @@ each figure is one step of 8 to 12 s, so trust only large differences. "Quiet" i
 
 | messages a second; quiet | no pacer | 0.4.0 | now |
 |---|---|---|---|
-| 160 Mbit/s, which the load fits | 20,000; 22 | 20,000; 23 | 20,000; 20 (a) |
-| 90 Mbit/s, overloaded, a queue of 200 ms | 14,400; 356 | 14,200; 22, and 13,800; 425 | 14,100; 31 (a), and 13,900; 38 |
-| The same, a queue of 10 ms | 15,300; 49 | 14,500; 21 | 14,500; 19 (a) |
-| The same, as the path grows from 1 to 5 ms | 15,900; 102 | 11,900; 27 | 13,800; 28 (a) |
-| 48 to 160 Mbit/s, changing every 50 ms | 16,400; 413 | 11,600 to 12,900; 44 to 83 | 13,900; 87 |
+| 160 Mbit/s, which the load fits | 20,000; 22 | 20,000; 23 | 20,000; 22 |
+| 90 Mbit/s, overloaded, a queue of 200 ms | 14,400; 356 | 14,200; 22, and 13,800; 425 | 14,300; 29, and 13,900; 38 |
+| 95 Mbit/s, switching pacers in one run | | 13,800; 26 and 23 | 13,800; 21 and 19 |
+| The same, a queue of 10 ms | | 13,700; 20 and 40 | 14,000; 44 and 48 |
+| 90 Mbit/s, a queue of 10 ms | 15,300; 49 | 14,500; 21 | 14,700; 40 |
+| The same, as the path grows from 1 to 5 ms | 15,900; 102 | 11,900; 27 | 13,300; 36 |
+| 48 to 160 Mbit/s, changing every 50 ms | 16,400; 413 | 11,600 to 12,900; 44 to 83 | 11,400; 47, and 13,900; 87 |
 | 500 Mbit/s, with busier CPUs | 81,000; 155 | 80,000; 217, and 81,000; 68 | 81,000; 55, and 78,000; 58 (a) |
 | 225 to 750 Mbit/s | 75,000; 222 | 55,000 to 58,000; 49 to 202 | 57,000 to 65,000; 118 to 232 (a) |
 | No cap, one core each, offered 440,000 | 282,000 and 297,000 | 264,000 and 259,000 | 276,000 and 273,000 (a) |
@@ -33,7 +35,7 @@ What binds is a link whose *rate* changes, as a tunnel's does when its host is b
 | Each connection's rate | The model | On a narrow path to one node, from 2.7 to 330 ms |
 | The whole pacer | `CappedLinksTest` | Quiet writes took 240 ms, and less was carried |
 | `isLinkFull`, which is what leaving the pacer's bytes out of it comes to | The same | After an outage 0.73 of the link was used, in one run of three. In another a returning node was still out after 30 s |
-| `RejoinPace` | `RejoinOnAFullLinkTest` | The follower never returned, in four cases of four. A replica that copies by partition isn't helped by it |
+| `RejoinPace` | `RejoinOnAFullLinkTest` | The follower never returned, in four cases of four. A replica that copies by partition isn't helped by it. On real nodes of 0.4.0 at 200 Mbit/s, after a pause of 3 s, it was back in about 3 s with it and 4 s without |
 | The feed's 4 MiB, raised to 64 | Both tests | Nothing. It stays as a fixed limit: a link drops what passes 32 MiB |
 | Clearing each backlog in 0.8 s | See [below](#the-backlog-rule) | |
 
@@ -71,10 +73,12 @@ A connection always clears its backlog in 0.8 s. A returning replica has megabyt
 | [Without, and three shares for bulk bytes](a-simpler-pacer-shares.patch) | 18 to over 60 | 17 to 295 |
 | Without, and shares in proportion to backlogs | 14 to over 60 | 17 to 210 |
 
-It stays, since a journal that is short of copies comes first. To have both, `RejoinPace` would have to slow producers for a replica that copies by partition too.
+Real nodes of 0.4.0 show it too: at 200 Mbit/s, quiet writes took 3.5 s as a follower resumed. It stays, since a journal that is short of copies comes first. To have both, `RejoinPace` would have to slow producers for a replica that copies by partition too.
 
 ## Not solved
 
-- **A link whose rate keeps changing is used to 75 to 85%,** up from about 73%, and quiet writes on it are slower than they were in some runs. So a load that only just fits such a link isn't carried.
+- **A link whose rate keeps changing is used to 70 to 85%,** against 70 to 80%, and quiet writes on it are slower than they were in some runs. So a load that only just fits such a link isn't carried.
+- **On a shallow queue, quiet writes were slower than in 0.4.0** in most steps, 40 to 48 ms against 20 to 40. The cause wasn't traced. A tolerance that has grown past the queue's depth would never shrink again, in either pacer.
+- **A path that grows a few milliseconds longer wears the rate down** by up to a third, until its old delay is forgotten after 5 to 10 s. That is as it was.
 - **Large batches on a link that is half idle aren't spread out** unless it has once been full, since probes go ahead of them. That is as it was.
-- **A narrow way into one node, which several others fill,** gave a quiet p99 of over 200 ms.
+- **A narrow way into one node, which several others fill,** gave a quiet p99 of 235 ms, and 270 in 0.4.0.
