@@ -1,5 +1,5 @@
 # No sound node is cut, and a starved one is relieved at once
-<!-- index: The controller | half a node's CPU costs 10 bad seconds of 60 instead of 54; what each of the balancer's loops gains -->
+<!-- index: The controller | half a node's CPU costs 10 to 19 bad seconds of 60 instead of 54; what each of the balancer's loops gains -->
 
 **Problem.** The balancer of 0.4.0 erred both ways. It cut sound nodes for [a longer path](../bugs/controller/a-longer-path-cuts-a-sound-node.md) or [one slow link](../bugs/controller/one-slow-link-cuts-a-sound-node.md), and its moves [used up partitions' pieces](../bugs/controller/cuts-use-up-a-partitions-pieces.md).
 But when one node of six really had half its CPU, 51 to 54 seconds of 60 missed the limits. [Load control](../../docs/internals/load-control.md#lateness) has the rules that were chosen.
@@ -28,12 +28,12 @@ Writes wait for a core on that node, which holds half of all journals. It uses t
 | 0.4.0 | 54 | |
 | Rests of 1 or 2 ms between the node's turns | | No gain at any share: 16, 15, 8 and 6 bad seconds of 16, against the table's. A starved thread's turns are long already |
 | Cut to a quarter once the engine waits twice as long as its peers', and 10 points more | 35 | The machine was disturbed, so peers waited 40% of the time. The cut came after 8 s, and the share was given back while the node was still starved |
-| **Once it waits 20 points more, and the node is 1.2 times as late as its peers** | **10** | Cut to 24% after 3 s, to 9% after 8 s, and to 5% after 15 s. It had 100% again 20 s after it healed |
+| **Once it waits 20 points more, and the node is 1.2 times as late as its peers** | **10, and 19 on a busier machine** | In the first, cut to 24% after 3 s, to 9% after 8 s, and to 5% after 15 s. It had 100% again 20 s after it healed |
 | Leave it out of the quiet journals' in-sync sets | Not tried | Commits would wait for fewer copies |
 
 The planner also moves a saturated node's partitions in the same second as the cut, which saves 2 s.
 
-**The aim of 5 is missed.** Five of the ten came before the second cut had taken effect. The rest were single seconds of 50 to 64 ms, on a node that had only its quiet journals left.
+**The aim of 5 is missed.** Five of the ten, and six of the nineteen, came before the second cut had taken effect. The rest were scattered, and mostly of 50 to 80 ms, on a node that had little but its quiet journals left.
 With one core to a node and 70,000 a second, relief came as soon, but 22 seconds of 25 were bad: half a core can't carry the quiet tenants, whose p99 was 38 ms when calm. Only handing over quiet journals would help there.
 
 **Wrong guesses about the evidence.**
@@ -76,6 +76,9 @@ In a third of the weak node's runs, the model calls all nodes full and never rel
 | `JoinGate`'s hold | 3%; 1; 96% | 26%; 24; 11% | 27%; 1; 59% | Stays |
 | Joining while outrun | The same as nothing | | | Stays: a follower on a full link never rejoins without it |
 | `JoinGate`'s second of trial | The same as nothing | | | Stays, unproven: it is for cold code, which the simulator lacks |
+
+**On real nodes,** six of one core each, with all the deletions and once each. No node was cut through a threefold surge, a kill, a freeze or 3,000 logins at once. The surge wasn't called full, and some 70 partitions moved in it, the added ones among them.
+With the way into one node capped at 80 Mbit/s, 0.4.0's rules and these both cut it twice, after 8 and 14 s, and then demoted it. It had its share back 6 or 7 s after the cap was lifted, and no other node was cut.
 
 Demotion wasn't switched off. It and `NodeCapacity` now double their waits through one class, `Relapses`. `Penalties` counts time that has passed rather than time done well, and stays apart.
 
