@@ -211,7 +211,7 @@ public final class Layout {
         IntStream.range(0, workload.threads).forEach(_ -> threads.add(new ArrayList<>()));
         List<ClientPlan> clients = clients();
         int surgingThreads =
-                workload.surge == 1 || workload.stockHot ? 0 : Math.min(workload.hotClients, workload.threads / 2);
+                workload.surge == 1 || workload.stockHot ? 0 : Math.min(workload.hotClients, 2 * workload.threads / 3);
         // Each kind is balanced apart, since a quiet message costs many times what a hot one does.
         for (Kind kind : Kind.values()) {
             var ofKind = new ArrayList<>(
