@@ -47,12 +47,13 @@ The quiet window's loop costs a third of such a link. A flood normally leaves th
 So the tenth stays, as a warning that only background work heeds. It has floors in place of an excuse. **The cost** is that on a network with a long tail, rewriting still runs at its floor.
 On uncapped nodes of two cores at 130,000 a second, the two rules were alike: 3 and 0 bad seconds of 24 after a return.
 
-BACKGROUND_OFF
+With [the simpler pacer](a-simpler-pacer.md) and links of 240 Mbit/s, one cluster of one-core nodes then took four returns in turn. With the rates as they are, the p99 was 60 and 52 ms, and 36 of 45 and 29 of 44 seconds were bad.
+With rates that are never cut, it was 68 and 62 ms, and 35 of 46 and 42 of 60. **So on a capped link they gain only about 9 ms,** since the pacer does the rest. They stay for disks and CPU, which no pacer sees, but that gain wasn't measured again.
 
 **A follower's giving way** (`CatchUpRounds`) is deleted. It paused a follower's copying for up to 30 s after two rounds without gain. It never once applied in 5,815 ticks of copying, through a return on the capped link and one without.
 A node that has returned leads nothing, so its quiet writes can't be late, and the senders pace the copies already. A running follower that is too weak to gain wasn't produced.
 
-**`LightReaders`** stays. LIGHT_OFF
+**`LightReaders`** stays. Without it, six of `BacklogReadsTest`'s eleven cases fail: a small read [waits 119 ms](a-gentle-return.md#the-loops-that-stay) beside a tenant whose reads take 16. That is a model, and no real node ran without it.
 
 | named constants in these classes | before | after |
 |---|--:|--:|

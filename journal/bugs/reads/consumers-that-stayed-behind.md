@@ -59,5 +59,5 @@ On a full link or starved cores that was most of a fetch's time, 66 to 146 ms. I
 | 1.0 | 133; 79 | Never, for late writes; 24 | 33; 39 |
 
 With everything on, at 115,000 on three cores, both took 15 s. Two-core nodes that lost a third of each core were overloaded with both.
-**Not taken.** The bulk of a backlog goes about a sixth faster, but the last consumer is no sooner for certain, and the cost to a large cluster's controller wasn't measured. A question that overtakes the entries would need no controller, but a new kind of message.
+**Not taken.** The bulk of a backlog goes about a sixth faster, but the last consumer is no sooner for certain, and the cost to a large cluster's controller wasn't measured. A question that overtakes the entries would need no controller, and [has since been built](fetches-waited-behind-hot-entries.md).
 The kernel had no `netem`, so long paths weren't tried.
