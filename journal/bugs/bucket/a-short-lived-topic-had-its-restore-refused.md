@@ -9,6 +9,9 @@
 
 **Fix.** Removals aren't looked for in such topics. The restore's own words already except them, by the same setting.
 
-**Test.** `SoundRestoresTest.aTopicThatKeepsTooLittle…`.
+**A bug in the fix,** found by an independent test of it. It went by the earliest catalog alone, so a topic that was then set to keep everything, written and emptied came back empty and unnamed. Every catalog since the stated time must now show a short retention.
+Expiry and size limits were judged by the earliest catalog too, in 0.4.0 as well. They now go by the highest limits of any.
 
-**Cost.** None.
+**Tests.** `SoundRestoresTest.aTopicThatKeepsTooLittle…` and `butOneThatHasSince…`.
+
+**Cost.** A restore may name a topic whose limits were raised in its last minutes, for messages that had rightly expired just before.

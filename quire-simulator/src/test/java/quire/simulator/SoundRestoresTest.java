@@ -51,4 +51,24 @@ class SoundRestoresTest extends RestoreStory {
             assertThat(missing()).isEmpty();
         }
     }
+
+    @Test
+    void butOneThatHasSinceBeenSetToKeepMoreIsNamedForADeletion() {
+        SimulatedPartition raised = createKeeping(2 * PERIOD_MILLIS);
+        SimulatedPartition other = old.createTopic("bank.orders", 24, Map.of()).stream()
+                .filter(each -> each.journal() != raised.journal())
+                .findFirst()
+                .orElseThrow();
+        writeFor(2 * PERIOD_MILLIS, other);
+        old.bucket().refuse(key -> key.contains("/catalog/"));
+        old.administer(new AdminCommand.ConfigureTopic(raised.topic().number(), Map.of("retention.ms", "-1"), List.of()));
+        write(raised);
+        writeFor(2 * PERIOD_MILLIS, other);
+        old.bucket().refuse(key -> key.matches("backup/\\w+/" + other.journal() + "/.*"));
+
+        deleteRecords(raised, 1);
+        writeFor(2 * PERIOD_MILLIS, other);
+
+        assertThat(missing()).anyMatch(line -> line.startsWith("shop.orders:"));
+    }
 }

@@ -123,7 +123,7 @@ final class RemovalSearch {
     }
 
     private boolean isVouchedFor(long topicNumber) {
-        return !(topics.atFirst(topicNumber) instanceof Kept kept) || kept.compacts() || kept.millis() > untieredMillis;
+        return !(topics.atMost(topicNumber) instanceof Kept kept) || kept.compacts() || (topics.atLast(topicNumber) instanceof Kept last && last.compacts()) || kept.millis() > untieredMillis;
     }
 
     CompletableFuture<Void> compare(Found<Manifest> earlier, Series series, long statedMillis) {
@@ -142,7 +142,7 @@ final class RemovalSearch {
             if (isBaseline) {
                 vanished.onInBaseline(saved);
             }
-            if (!(topics.atFirst(number) instanceof Kept kept)
+            if (!(topics.atMost(number) instanceof Kept kept)
                     || kept.topic().name().equals(Topic.GROUPS)) {
                 continue;
             }
@@ -255,7 +255,7 @@ final class RemovalSearch {
         long spanMillis = lastBackupMillis - firstBackupMillis.get();
         topics.all()
                 .filter(topic -> !topic.name().equals(Topic.GROUPS)
-                        && topics.atFirst(topic.number()) instanceof Kept kept
+                        && topics.atMost(topic.number()) instanceof Kept kept
                         && unexplained.areIn(kept, spanMillis, number -> mayHaveRemovals(number, statedMillis)))
                 .forEach(topic -> note(topic.number(), Cause.UNEXPLAINED));
         return found;

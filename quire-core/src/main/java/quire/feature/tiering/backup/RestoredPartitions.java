@@ -143,7 +143,7 @@ final class RestoredPartitions {
     List<Fault> gaps(long statedMillis) {
         List<Fault> gaps = new ArrayList<>();
         partitions.forEach((id, latest) -> {
-            if (topics.atLast(Topic.numberOf(id)) != null && topics.atFirst(Topic.numberOf(id)) instanceof Kept kept) {
+            if (topics.atLast(Topic.numberOf(id)) != null && topics.atMost(Topic.numberOf(id)) instanceof Kept kept) {
                 for (SealedPiece row : latest.piece.history()) {
                     if (!row.isEmpty() && (row.isCopy() || mayLackVouchedMessages(row, latest, kept, statedMillis))) {
                         addGapsOf(id, row, gaps);

@@ -20,6 +20,7 @@ final class SavedTopics {
 
     private final Map<Long, Kept> earliest = new HashMap<>();
     private final Map<Long, Kept> latest;
+    private final Map<Long, Kept> most = new HashMap<>();
     private final long nextNumber;
     private long earliestNextNumber;
 
@@ -36,7 +37,10 @@ final class SavedTopics {
             long millis = tenants.keptMillis(topic);
             long bytes = topic.cleanup().deletes() ? topic.retentionBytes() : -1;
             var kept = new Kept(topic, millis < 0 ? Long.MAX_VALUE : millis, bytes < 0 ? Long.MAX_VALUE : bytes);
-            topic.numbers().forEach(number -> earliest.put(number, kept));
+            topic.numbers().forEach(number -> {
+                earliest.put(number, kept);
+                most.merge(number, kept, (later, _) -> new Kept(topic, Math.max(kept.millis, later.millis), Math.max(kept.bytes, later.bytes)));
+            });
         }
     }
 
@@ -44,6 +48,7 @@ final class SavedTopics {
     void assumeTheWorst() {
         earliestNextNumber = 0;
         earliest.replaceAll((_, kept) -> new Kept(kept.topic, Long.MAX_VALUE, Long.MAX_VALUE));
+        most.putAll(earliest);
     }
 
     /** Those of the newest backup. */
@@ -69,6 +74,12 @@ final class SavedTopics {
     @Nullable
     Kept atFirst(long number) {
         return earliest.get(number);
+    }
+
+    /** The same, with the highest limits that any backup has. One may have been raised just after the earliest, and before the stated time. */
+    @Nullable
+    Kept atMost(long number) {
+        return most.get(number);
     }
 
     /** Null if the newest backup lacks the topic. */

@@ -75,7 +75,7 @@ final class VanishedPieces {
         return drops.entrySet().stream()
                 .filter(drop -> drop.getValue() > statedMillis && !judged.contains(drop.getKey()))
                 .map(Map.Entry::getKey)
-                .filter(piece -> topics.atFirst(Topic.numberOf(piece.partitionId)) instanceof Kept kept
+                .filter(piece -> topics.atMost(Topic.numberOf(piece.partitionId)) instanceof Kept kept
                         && kept.millis() > lastBackupMillis - statedMillis
                         && isMissing(piece, kept))
                 .mapToLong(piece -> Topic.numberOf(piece.partitionId));
