@@ -7,7 +7,7 @@
 
 **Cause.** A failed look-up in the map was reported for all of the piece that had been uploaded.
 
-**Fix.** What has left the disks is reported by itself. A fault in the rest says that consumers still get those messages.
+**Fix.** Only what has left the disks is named. A fault in messages that are all still there says that consumers get them.
 
 **Test.** `VerifiedOffsetsTest`.
 

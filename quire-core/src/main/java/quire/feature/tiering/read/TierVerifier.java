@@ -110,8 +110,9 @@ public final class TierVerifier {
             return completedFuture(Optional.empty());
         }
         long from = Math.max(offset, held.startOffset());
-        // A run that is lost mustn't have the messages on the disks named with those that are gone.
-        long to = from < held.localStart() ? held.localStart() : end;
+        long to = Math.max(end, held.localStart());
+        // An operator deletes up to the last offset that is named, so a lost run takes none with it that are on the disks.
+        long unmappedEnd = from < held.localStart() ? held.localStart() : to;
         if (isFull()) {
             return completedFuture(Optional.of(new Cursor(id, from)));
         }
@@ -119,7 +120,7 @@ public final class TierVerifier {
         return lookups.extents(piece, span -> span.endOffset() > from, MAX_EXTENTS)
                 .thenApply(extents -> checkAll(piece, extents, from, to))
                 .exceptionallyCompose(
-                        failure -> noteLoss(piece, from, to, failure).thenApply(_ -> to))
+                        failure -> noteLoss(piece, from, unmappedEnd, failure).thenApply(_ -> to))
                 .thenCompose(reached -> walk(id, reached));
     }
 
