@@ -19,8 +19,14 @@ and a partition that is moved for room. So it was left out.
 | Hold retries before the engine, as the patch did | They would also wait while the disk is still full, and hold up the answers for the connection's other partitions |
 | Store a held batch when its wait ends | Held batches can take all five of the client's requests, so that the missing one can't be sent. They are refused instead, three times, unless the client has never retried |
 
+**Measured** on three nodes with disks of 200 MiB, ten producers, and four freeings in each run. Before, there were 66 steps back in 6,790 sends. With the fix there were none in 7,869, nor in 7,549 to six partitions with 30 sends open.
+The run before had four changes of leader and the others none, so they aren't strictly alike. Two runs that wrote three times as fast overshot a leader's disk, which then gave its journal up, and had 31 and 8 steps back. All 8 came at that change.
+
+**A bug in the fix,** found by an independent test under load. Batches that a producer had given up were owed for ever. Long afterwards its writes waited 10.5 s, and with `retries=1` 50 of 500 failed.
+A partition's order is now forgotten after 3 s without a request, and a held batch is refused no more often than its client has been seen to retry.
+
 **Tests.** `RefusedWriteOrderTest`.
 
-**Cost.** After a batch that its client has given up, the partition's next batches wait for 1.5 s, or for about 6 s and three retries if that client does retry.
+**Cost.** If a client has given a batch up within seconds of there being room again, the partition's next batches wait for 1.5 s, and as long again for each of up to three retries.
 
 **What stays.** The order is the connection's, so it is lost if the partition changes its node or the connection breaks while batches are owed.

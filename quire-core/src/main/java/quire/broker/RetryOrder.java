@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ public final class RetryOrder {
     }
 
     private static final class Unstored {
-        boolean wasRefused;
+        int refusals;
 
         /** Its line's count when it was held, or last found overdue. */
         int callsSeen;
@@ -41,6 +42,9 @@ public final class RetryOrder {
         final SequencedMap<Long, Unstored> batches = new LinkedHashMap<>();
         int waitsInVain;
 
+        /** When its client last sent a batch or was answered, if the front end has told. */
+        OptionalLong heardNanos = OptionalLong.empty();
+
         /** How many held batches have had their turn. */
         int calls;
 
@@ -51,13 +55,15 @@ public final class RetryOrder {
 
     private final Map<Long, Line> lines = new HashMap<>(0);
     private volatile boolean isAnyUnstored;
-    private boolean hasRetried;
+
+    /** The most that its client has made of any batch. A held one is refused no more often, or it might fail for that. */
+    private int retriesSeen;
 
     synchronized void onRefused(long partitionId, long fingerprint) {
         if (lines.size() < ProducerConnection.MAX_REFUSED || lines.containsKey(partitionId)) {
             Line line = lines.computeIfAbsent(partitionId, _ -> new Line());
             if (line.early == null) {
-                find(line, fingerprint).wasRefused = true;
+                find(line, fingerprint).refusals++;
             }
             isAnyUnstored = true;
         }
@@ -65,12 +71,32 @@ public final class RetryOrder {
 
     private Unstored find(Line line, long fingerprint) {
         Unstored batch = line.batches.computeIfAbsent(fingerprint, _ -> new Unstored());
-        hasRetried |= batch.wasRefused;
+        retriesSeen = Math.max(retriesSeen, batch.refusals);
         if (line.batches.size() > MAX_PER_PARTITION
                 && line.batches.pollFirstEntry().getValue().held instanceof Held oldest) {
             oldest.tryAgain();
         }
         return batch;
+    }
+
+    /** A batch of the partition has come from the client, or is being answered. After a longer silence, the client has given the earlier ones up. */
+    public void onHeard(long partitionId, long nowNanos, long silenceNanos) {
+        if (isAnyUnstored) {
+            noteHeard(partitionId, nowNanos, silenceNanos);
+        }
+    }
+
+    private synchronized void noteHeard(long partitionId, long nowNanos, long silenceNanos) {
+        if (lines.get(partitionId) instanceof Line line) {
+            boolean isGivenUp = nowNanos - line.heardNanos.orElse(nowNanos) > silenceNanos
+                    && line.early == null
+                    && line.batches.values().stream().allMatch(batch -> batch.held == null);
+            line.heardNanos = OptionalLong.of(nowNanos);
+            if (isGivenUp) {
+                line.batches.clear();
+                callNext(partitionId, line);
+            }
+        }
     }
 
     /** @param mayHold false to forget the refused ones instead */
@@ -145,10 +171,10 @@ public final class RetryOrder {
     }
 
     private void endWait(long partitionId, Line line) {
-        if (hasRetried && ++line.waitsInVain <= WAITS_BEFORE_GIVING_UP) {
+        if (++line.waitsInVain <= Math.min(retriesSeen, WAITS_BEFORE_GIVING_UP)) {
             for (Unstored batch : List.copyOf(line.batches.values())) {
                 if (take(batch) instanceof Held waiting) {
-                    batch.wasRefused = true;
+                    batch.refusals++;
                     waiting.refuse();
                 }
             }

@@ -141,6 +141,34 @@ class RefusedWriteOrderTest {
         assertThat(offsetsOfNext(2)).containsExactly(1L, 0L);
     }
 
+    @Test
+    void batchesThatJavaGaveUpLongAgoCostLaterOnesNoRetry() throws InterruptedException {
+        refuseThreeOfJavasTwice();
+        Thread.sleep(3500);
+
+        sendAll("fourth");
+
+        assertThat(outcome(client)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void aHeldBatchIsRefusedNoMoreOftenThanItsClientRetries() {
+        refuseThreeOfJavasTwice();
+        sendAll("fourth");
+        if (outcome(client) != Errors.NONE) {
+            sendAll("fourth");
+
+            assertThat(outcome(client)).isEqualTo(Errors.NONE);
+        }
+    }
+
+    private void refuseThreeOfJavasTwice() {
+        refuseThreeOfJavas();
+        sendAll("third", "second", "first");
+        assertThat(List.of(outcome(client), outcome(client), outcome(client))).doesNotContain(Errors.NONE);
+        node.broker.isDiskFull = false;
+    }
+
     private Stream<Long> offsetsOfNext(int count) {
         return Stream.generate(() -> Requests.acknowledgement(client).baseOffset())
                 .limit(count);

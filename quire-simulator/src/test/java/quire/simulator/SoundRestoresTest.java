@@ -61,7 +61,8 @@ class SoundRestoresTest extends RestoreStory {
                 .orElseThrow();
         writeFor(2 * PERIOD_MILLIS, other);
         old.bucket().refuse(key -> key.contains("/catalog/"));
-        old.administer(new AdminCommand.ConfigureTopic(raised.topic().number(), Map.of("retention.ms", "-1"), List.of()));
+        old.administer(
+                new AdminCommand.ConfigureTopic(raised.topic().number(), Map.of("retention.ms", "-1"), List.of()));
         write(raised);
         writeFor(2 * PERIOD_MILLIS, other);
         old.bucket().refuse(key -> key.matches("backup/\\w+/" + other.journal() + "/.*"));

@@ -123,7 +123,10 @@ final class RemovalSearch {
     }
 
     private boolean isVouchedFor(long topicNumber) {
-        return !(topics.atMost(topicNumber) instanceof Kept kept) || kept.compacts() || (topics.atLast(topicNumber) instanceof Kept last && last.compacts()) || kept.millis() > untieredMillis;
+        return !(topics.atMost(topicNumber) instanceof Kept kept)
+                || kept.compacts()
+                || (topics.atLast(topicNumber) instanceof Kept last && last.compacts())
+                || kept.millis() > untieredMillis;
     }
 
     CompletableFuture<Void> compare(Found<Manifest> earlier, Series series, long statedMillis) {

@@ -39,7 +39,11 @@ final class SavedTopics {
             var kept = new Kept(topic, millis < 0 ? Long.MAX_VALUE : millis, bytes < 0 ? Long.MAX_VALUE : bytes);
             topic.numbers().forEach(number -> {
                 earliest.put(number, kept);
-                most.merge(number, kept, (later, _) -> new Kept(topic, Math.max(kept.millis, later.millis), Math.max(kept.bytes, later.bytes)));
+                most.merge(
+                        number,
+                        kept,
+                        (later, _) -> new Kept(
+                                topic, Math.max(kept.millis, later.millis), Math.max(kept.bytes, later.bytes)));
             });
         }
     }

@@ -111,7 +111,8 @@ public final class TierVerifier {
         }
         long from = Math.max(offset, held.startOffset());
         long to = Math.max(end, held.localStart());
-        // An operator deletes up to the last offset that is named, so a lost run takes none with it that are on the disks.
+        // An operator deletes up to the last offset that is named, so a lost run takes none with it that are on the
+        // disks.
         long unmappedEnd = from < held.localStart() ? held.localStart() : to;
         if (isFull()) {
             return completedFuture(Optional.of(new Cursor(id, from)));

@@ -1,5 +1,7 @@
 package quire.kafka.api.produce.unsequenced;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.function.Consumer;
 import quire.broker.AppendResult;
 import quire.broker.RetryOrder;
@@ -21,23 +23,33 @@ record EarlyWrite(
     private static final int PATIENCE_MILLIS = 1500;
 
     void start() {
+        order.onHeard(partitionId, loop.clock().nanos(), MILLISECONDS.toNanos(2 * PATIENCE_MILLIS));
+        handOn();
+    }
+
+    private void handOn() {
         append.accept(result -> {
             if (result.outcome() != Outcome.UNAVAILABLE || !tryHold(result)) {
-                done.accept(result);
+                answer(result);
             }
         });
+    }
+
+    private void answer(AppendResult result) {
+        order.onHeard(partitionId, loop.clock().nanos(), Long.MAX_VALUE);
+        done.accept(result);
     }
 
     private boolean tryHold(AppendResult refusal) {
         var held = new RetryOrder.Held() {
             @Override
             public void tryAgain() {
-                loop.execute(EarlyWrite.this::start);
+                loop.execute(EarlyWrite.this::handOn);
             }
 
             @Override
             public void refuse() {
-                loop.execute(() -> done.accept(refusal));
+                loop.execute(() -> answer(refusal));
             }
         };
         boolean isHeld = order.holdIfEarly(partitionId, held);
