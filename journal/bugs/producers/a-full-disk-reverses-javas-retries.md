@@ -25,6 +25,8 @@ The run before had four changes of leader and the others none, so they aren't st
 **A bug in the fix,** found by an independent test under load. Batches that a producer had given up were owed for ever. Long afterwards its writes waited 10.5 s, and with `retries=1` 50 of 500 failed.
 A partition's order is now forgotten after 3 s without a request, and a held batch is refused no more often than its client has been seen to retry.
 
+**And another,** found by an independent test of the fix. Giving up a dead batch also forgot those that were only pausing, so 7 of 10 producers that gave something up had acknowledged messages reordered. Only those that haven't come since the waits began are forgotten now.
+
 **Tests.** `RefusedWriteOrderTest`.
 
 **Cost.** If a client has given a batch up within seconds of there being room again, the partition's next batches wait for 1.5 s, and as long again for each of up to three retries.

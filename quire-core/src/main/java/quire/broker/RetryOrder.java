@@ -30,6 +30,9 @@ public final class RetryOrder {
     private static final class Unstored {
         int refusals;
 
+        /** Whether it has come since its line's first wait in vain, and so is only pausing if it isn't held. */
+        boolean hasComeAgain;
+
         /** Its line's count when it was held, or last found overdue. */
         int callsSeen;
 
@@ -71,6 +74,7 @@ public final class RetryOrder {
 
     private Unstored find(Line line, long fingerprint) {
         Unstored batch = line.batches.computeIfAbsent(fingerprint, _ -> new Unstored());
+        batch.hasComeAgain = true;
         retriesSeen = Math.max(retriesSeen, batch.refusals);
         if (line.batches.size() > MAX_PER_PARTITION
                 && line.batches.pollFirstEntry().getValue().held instanceof Held oldest) {
@@ -171,6 +175,9 @@ public final class RetryOrder {
     }
 
     private void endWait(long partitionId, Line line) {
+        if (line.waitsInVain == 0) {
+            line.batches.values().forEach(batch -> batch.hasComeAgain = batch.held != null);
+        }
         if (++line.waitsInVain <= Math.min(retriesSeen, WAITS_BEFORE_GIVING_UP)) {
             for (Unstored batch : List.copyOf(line.batches.values())) {
                 if (take(batch) instanceof Held waiting) {
@@ -179,8 +186,8 @@ public final class RetryOrder {
                 }
             }
         } else {
-            line.batches.values().removeIf(batch -> batch.held == null);
-            line.waitsInVain = 0;
+            line.batches.values().removeIf(batch -> batch.held == null && !batch.hasComeAgain);
+            line.batches.values().forEach(batch -> batch.hasComeAgain = false);
             callNext(partitionId, line);
         }
     }

@@ -142,6 +142,22 @@ class RefusedWriteOrderTest {
     }
 
     @Test
+    void oneThatIsOnlyPausingKeepsItsPlaceWhenAnotherIsGivenUp() throws InterruptedException {
+        refuseThreeOfJavas();
+        node.broker.isDiskFull = false;
+        for (int tries = 0; tries < 3; tries++) {
+            sendAll("third", "second");
+            assertThat(List.of(outcome(client), outcome(client))).doesNotContain(Errors.NONE);
+        }
+
+        sendAll("third");
+        Thread.sleep(1700);
+        sendAll("second");
+
+        assertThat(offsetsOfNext(2)).containsExactly(1L, 0L);
+    }
+
+    @Test
     void batchesThatJavaGaveUpLongAgoCostLaterOnesNoRetry() throws InterruptedException {
         refuseThreeOfJavasTwice();
         Thread.sleep(3500);
