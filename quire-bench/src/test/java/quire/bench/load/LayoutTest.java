@@ -124,6 +124,24 @@ class LayoutTest {
     }
 
     @Test
+    void clientsThatSurgeShareNoThreadWithQuietTenants() {
+        workload.partitions = 1_000;
+        workload.hotPartitions = 30;
+        workload.threads = 4;
+        workload.surge = 3;
+        var layout = layout();
+
+        var threads = layout.clientsByThread();
+
+        assertThat(threads)
+                .allSatisfy(thread -> assertThat(thread.stream()
+                                .map(client -> client.kind() == Kind.HOT)
+                                .distinct())
+                        .hasSize(1));
+        assertThat(threads.stream().flatMap(List::stream)).containsExactlyInAnyOrderElementsOf(layout.clients());
+    }
+
+    @Test
     void evenTrafficHasNoHotPartitions() {
         workload.partitions = 1_000;
         workload.evenBatch = 16;
