@@ -80,6 +80,10 @@ In a third of the weak node's runs, the model calls all nodes full and never rel
 **On real nodes,** six of one core each, with all the deletions and once each. No node was cut through a threefold surge, a kill, a freeze or 3,000 logins at once. The surge wasn't called full, and some 70 partitions moved in it, the added ones among them.
 With the way into one node capped at 80 Mbit/s, 0.4.0's rules and these both cut it twice, after 8 and 14 s, and then demoted it. It had its share back 6 or 7 s after the cap was lifted, and no other node was cut.
 
+**On thirty virtual machines,** at 750,000 a second with no fault, six nodes were cut in two and a half minutes. None counted as starved: time that the host takes isn't a wait for a core.
+Three were those whose hosts took most, 0.46 to 1.45 of four cores, against a median of 0.19. Two of these stayed late with under a tenth of a share, and the worst kept the cluster DEGRADED.
+**The other three may have been sound.** Their hosts took 0.19 to 0.31, and each had its share back within 30 s. Their delays weren't logged, so why they were late isn't known. Five of the six were in one rack.
+
 Demotion wasn't switched off. It and `NodeCapacity` now double their waits through one class, `Relapses`. `Penalties` counts time that has passed rather than time done well, and stays apart.
 
 **Named times** in membership and balance went from 48 to 45, far short of half. Eighteen of them judge faults rather than load.
