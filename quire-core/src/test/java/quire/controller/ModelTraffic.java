@@ -67,6 +67,9 @@ final class ModelTraffic {
     /** Nodes that see a queue on the way to their clients. */
     final Set<Integer> filledByClients = new HashSet<>();
 
+    /** Leaders whose windows admit only so many shares, though they are no later than their peers. */
+    final Map<Integer, Double> admittedShares = new HashMap<>();
+
     /** Pairs of nodes that don't reach each other, though the controller reaches both. */
     final Set<Set<Integer>> brokenLinks = new HashSet<>();
 
@@ -226,7 +229,8 @@ final class ModelTraffic {
                 .mapToDouble(member -> busy(member.node()))
                 .max()
                 .orElse(0);
-        return Math.max(1, keepsAim ? fullest / BUSY_AT_AIM : fullest);
+        double overWindow = led[row.leader()] / admittedShares.getOrDefault(row.leader(), Double.MAX_VALUE);
+        return Math.max(Math.max(1, overWindow), keepsAim ? fullest / BUSY_AT_AIM : fullest);
     }
 
     private double acceptedPart(int node) {

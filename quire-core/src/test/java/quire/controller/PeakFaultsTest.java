@@ -108,6 +108,31 @@ class PeakFaultsTest {
         run.assertAsBefore();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 16, 17})
+    void aLeaderThatHoldsProducersBackIsNotTakenForIdle(int seed) {
+        var run = new Run(seed, 30);
+        long before = partitionsLedBy(run, 1);
+
+        run.traffic.admittedShares.put(1, 0.3);
+        for (int second = 0; second < 60; second++) {
+            run.cluster.run(1);
+            assertThat(partitionsLedBy(run, 1)).as("after %d s", second).isLessThanOrEqualTo(before);
+        }
+        run.traffic.admittedShares.clear();
+        run.cluster.run(2 * RECOVERY_SECONDS);
+
+        run.assertAsBefore();
+    }
+
+    private static long partitionsLedBy(Run run, int node) {
+        return run.traffic.rates.keySet().stream()
+                .map(id -> Objects.requireNonNull(run.cluster.state.catalog().routeOf(id)))
+                .filter(route ->
+                        run.cluster.state.topology().journal(route.journal()).leader() == node)
+                .count();
+    }
+
     /** No piece expires meanwhile, as with a week's retention. */
     @Test
     void aNodeThatSlowsDownEveryFewMinutesForHoursLeavesPiecesForTroubleThatLasts() {

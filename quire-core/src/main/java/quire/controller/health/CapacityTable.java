@@ -47,6 +47,9 @@ public final class CapacityTable {
     /** Those that are full with the rest of the cluster. */
     private final Set<Integer> full = new HashSet<>();
 
+    /** For each node that has lately held busy tenants back, how much longer its load counts as understated. */
+    private final Map<Integer, Double> holdingSeconds = new HashMap<>();
+
     private IntToDoubleFunction carried = _ -> Double.NaN;
     private List<JournalRow> swamped = List.of();
     private double queuedSeconds;
@@ -74,6 +77,11 @@ public final class CapacityTable {
     /** Whether the node is later than its peers, and may be accepting less than it is offered. */
     public boolean isLate(int node) {
         return capacities.get(node) instanceof NodeCapacity capacity && (capacity.isLate() || capacity.isSaturated());
+    }
+
+    /** Whether it has lately accepted less than it was offered, though other nodes had room and its followers weren't late. */
+    public boolean isHoldingBack(int node) {
+        return holdingSeconds.containsKey(node) && !isClusterFull();
     }
 
     /** Whether it is as full as the rest of a full cluster. */
@@ -115,6 +123,11 @@ public final class CapacityTable {
             double seconds) {
         capacities.keySet().retainAll(topology.nodes().keySet());
         members.keySet().retainAll(topology.nodes().keySet());
+        holdingSeconds.replaceAll((_, left) -> left - seconds);
+        holdingSeconds.values().removeIf(left -> left <= 0);
+        topology.nodes().keySet().stream()
+                .filter(id -> readings.isHoldingBack(id) && !readings.hasLateFollower(id))
+                .forEach(id -> holdingSeconds.put(id, DRAINING_SECONDS));
         reviewCluster(topology, areMostHoldingBack(topology), seconds);
         for (NodeInfo node : topology.nodes().values()) {
             review(

@@ -36,13 +36,17 @@ final class LoadReports {
      * @param rested whether it has stayed put for a while
      * @param pinned whether it must keep its leader
      */
-    record Located(HotPartition partition, int journal, boolean arriving, boolean rested, boolean pinned) {
-        long cost() {
-            return partition.costPerSecond();
+    record Located(HotPartition partition, long cost, int journal, boolean arriving, boolean rested, boolean pinned) {
+        Located(HotPartition partition, int journal, boolean arriving, boolean rested, boolean pinned) {
+            this(partition, partition.costPerSecond(), journal, arriving, rested, pinned);
+        }
+
+        Located costingAtLeast(long least) {
+            return new Located(partition, Math.max(cost, least), journal, arriving, rested, pinned);
         }
     }
 
-    private record Requested(HotPartition partition, int to, long tick) {}
+    private record Requested(HotPartition partition, long cost, int to, long tick) {}
 
     private final Catalog catalog;
     private final LongPredicate isPinned;
@@ -70,7 +74,7 @@ final class LoadReports {
     }
 
     void requested(Located moved, int to) {
-        requested.put(moved.partition().partitionId(), new Requested(moved.partition(), to, tick));
+        requested.put(moved.partition().partitionId(), new Requested(moved.partition(), moved.cost(), to, tick));
     }
 
     boolean hasHotPartitionInQuietJournal(Topology topology) {
@@ -111,7 +115,7 @@ final class LoadReports {
                     && tick - move.tick() < MEASURED_TICKS
                     && catalog.routeOf(id) instanceof Route route) {
                 int journal = route.piece() == move.partition().piece() ? move.to() : route.journal();
-                located.add(new Located(move.partition(), journal, true, false, isPinned.test(id)));
+                located.add(new Located(move.partition(), move.cost(), journal, true, false, isPinned.test(id)));
             }
         }
         return located;

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,11 +131,29 @@ public final class MovePolicy implements BalancingPolicy {
         choosePreferredLeaders(pending, calm, mayMovePinned);
         HotTargets targets = hotTargets(topology);
         evacuate(targets, topology);
-        List<Located> hot = reports.hotPartitions();
+        List<Located> hot = asOffered(reports.hotPartitions(), topology);
         NodeLoads loads = loads(hot, topology);
         List<Choice> choices = planner.rebalance(hot, targets, loads, topology, calm);
         request(choices, "to relieve a node");
         sendHome(topology);
+    }
+
+    /**
+     * A leader measures only what it accepts, so one that holds producers back would look idle. Each of its partitions counts for at least
+     * the median of those that flow freely.
+     */
+    private List<Located> asOffered(List<Located> hot, Topology topology) {
+        Predicate<Located> isHeld =
+                one -> capacities.isHoldingBack(topology.journal(one.journal()).leader());
+        long[] free = hot.stream()
+                .filter(isHeld.negate())
+                .mapToLong(Located::cost)
+                .sorted()
+                .toArray();
+        long usual = free.length == 0 ? 0 : free[free.length / 2];
+        return hot.stream()
+                .map(one -> isHeld.test(one) ? one.costingAtLeast(usual) : one)
+                .toList();
     }
 
     private void sendHome(Topology topology) {

@@ -107,7 +107,8 @@ final class NodeLoads {
         for (int node : to.replicas()) {
             boolean gains =
                     !from.replicas().contains(node) || (node == to.preferredLeader() && node != from.preferredLeader());
-            if (gains && (capacities.isLate(node) || (capacities.isFull(node) && !hasSaturatedNode(from)))) {
+            boolean isFull = capacities.isFull(node) || capacities.isHoldingBack(node);
+            if (gains && (capacities.isLate(node) || (isFull && !hasSaturatedNode(from)))) {
                 return true;
             }
         }
@@ -127,7 +128,9 @@ final class NodeLoads {
 
     /** Whether some nodes can take less than others, so that the coolest journal may not do. */
     boolean isUneven() {
-        return meanCapacity < 1 || capacities.isClusterFull();
+        return meanCapacity < 1
+                || capacities.isClusterFull()
+                || topology.nodes().keySet().stream().anyMatch(capacities::isHoldingBack);
     }
 
     boolean hasWeakNode(JournalRow row) {
