@@ -7,7 +7,7 @@
 - A window that had closed in vain went on being cut, to a quarter, and closed again every 30 s. With quiet commits of 63 ms that load didn't cause, hot tenants never caught up.
 - Nothing showed which of six things held a write back.
 
-**Chosen.** `QuietDelay` gives the one verdict, and [load control](../../docs/internals/load-control.md#overload) has the rules. `WindowSize` has lost its own three timers.
+**Chosen.** `QuietDelay` gives the one verdict, and [load control](../../docs/internals/load-control.md#overload) has the rules. `WindowSize` has lost its three timers.
 When the windows have closed in vain, the delay that remained is set aside for 30 s. `quire_write_wait_seconds_total` counts waits by cause.
 
 | in `WindowSizeTest`'s model: 63 ms whatever the load, for 90 s | before | after |
@@ -16,6 +16,22 @@ When the windows have closed in vain, the delay that remained is set aside for 3
 | Counted as overloaded | Whenever a tenant waits | Under 6 s |
 
 The review proposed no cuts at all for those 30 s. A flood on a slow disk far away would then have added 160 ms. Now it adds 25.
+
+## Delays that wander
+
+The first version set a delay aside after sixteen cuts that hadn't been made up. On thirty virtual machines at a calm 750,000 a second, quiet commits wandered around the aim. The five worst nodes then held hot writes back for 9 to 14% of the time, and some waited 3.9 s.
+A window could hover at its least without ever reaching that count. A model with such delays, which `InFlightWindowTest` now has, showed that this was **worse than 0.4.0**.
+
+| when a delay is set aside | a tenant of 25 MB/s is over 1 s behind, as a part of the time, for a usual delay of 26; 35; 63 ms | quiet p90 beside a flood in quiet journals on the capped link below, ms, for five seeds |
+|---|---|---|
+| Never: 0.4.0's respite | 0.08; 0.18; 1.00 | 151 to 253 |
+| After sixteen cuts | 0.12; 0.15; 0.23 | 78 to 113 |
+| After five late ticks at the least size | 0.03; 0.05; 0.05 | |
+| That, and for twice as long at each relapse | 0.01; 0.03; 0.05 | 178 to 285, for three seeds |
+| That, counting only ticks whose commits began under the closed window | 0.02; 0.04; 0.06 | 119 to 245 |
+| **That, and only the least delay since the first cut is set aside** | 0.02; 0.05; 0.08 | 117 to 194 |
+
+The sooner a node excuses its tenants, the sooner it also excuses a flood: its closed window leaves other nodes' floods in its commits' way, probably. The last row is better than 0.4.0 in both columns. **It hasn't run on those machines.** The tables below are of the first version.
 
 ## Each loop, switched off by itself
 
@@ -57,8 +73,8 @@ A node that has returned leads nothing, so its quiet writes can't be late, and t
 
 | named constants in these classes | before | after |
 |---|--:|--:|
-| Times | 18 | 13 |
-| All | 41 | 36 |
+| Times | 18 | 14 |
+| All | 41 | 37 |
 
 ## Five young nodes on four cores
 

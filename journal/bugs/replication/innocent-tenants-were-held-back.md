@@ -11,4 +11,4 @@
 
 **Test.** `WindowSizeTest`. Without the fix the window was whole in none of 900 ticks, and a slow fifth of commits made 9.8 s of 10 count as overloaded.
 
-**Cost.** Where commits are slow for another reason, a flood may add 25 ms to them. Every 30 s the window closes for about 2 s, to see whether that still holds.
+**Cost.** Where commits are slow for another reason, a flood may add 25 ms to them. After 30 s, and then less often, the window closes for about 2 s, to see whether that still holds.

@@ -1,5 +1,7 @@
 package quire.flow;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.Arrays;
 import quire.model.Ticks;
 
@@ -30,14 +32,17 @@ public final class QuietDelay {
     /** A machine that stalls now and then makes commits slow too. That calls for more room, to make up what gathered meanwhile. */
     private static final int STANDING_TICKS = 3;
 
-    /** How long an excuse lasts, and half of the time for which the fastest commit is remembered. */
-    private static final int MEMORY_TICKS = 30 * Ticks.PER_SECOND;
+    /** How long an excuse lasts at first, and half of the time for which the fastest commit is remembered. */
+    private static final int MEMORY_SECONDS = 30;
 
     /** A window takes three steps of growth to undo one cut. */
     private static final int STEPS_PER_CUT = 3;
 
-    /** After so many, the windows have been at their least for over half a second. */
-    private static final int CUTS_IN_VAIN = 16;
+    /** From its least to its most. */
+    private static final int MOST_OWED_STEPS = 30;
+
+    /** Late ticks in which tenants were held to their least. They needn't follow each other: on an uneven network, some are always on time. */
+    private static final int VAIN_TICKS = 5;
 
     private static final int COMMITS_PER_SLOW_ONE = 10;
     private static final long NONE = Long.MAX_VALUE;
@@ -56,13 +61,20 @@ public final class QuietDelay {
     /** The steps of growth that would undo the cuts so far. */
     private int owedSteps;
 
-    /** The least of the late ticks' medians, since nothing was owed. */
-    private long standingNanos = NONE;
+    /** Since nothing was owed. */
+    private int vainTicks;
+
+    /** The least of the late ticks' medians since then. The others may come of a stall, or of other nodes' floods. */
+    private long standingNanos;
+
+    /** Each one that ends costs busy tenants a few seconds, if the cause is still there. So the next lasts longer. */
+    private final Relapses excuses = new Relapses(MEMORY_SECONDS, 8 * MEMORY_SECONDS);
 
     private long excusedNanos;
     private int excusedTicksLeft;
     private boolean isAnyHeldBack;
     private boolean hasAvoidableQueue;
+    private long nanosSinceAvoidableQueue;
     private Verdict verdict = Verdict.IDLE;
     private Verdict warning = Verdict.IDLE;
 
@@ -84,7 +96,7 @@ public final class QuietDelay {
     /**
      * A busy tenant's write has had to wait in this tick.
      *
-     * @param couldHaveLess whether such tenants have more than their least room, so that commits could be made faster
+     * @param couldHaveLess whether such tenants have much more than their least room, so that commits could be made faster
      */
     void noteHeldBack(boolean couldHaveLess) {
         isAnyHeldBack = true;
@@ -107,8 +119,13 @@ public final class QuietDelay {
     }
 
     void tick() {
+        nanosSinceAvoidableQueue =
+                hasAvoidableQueue ? 0 : nanosSinceAvoidableQueue + MILLISECONDS.toNanos(Ticks.MILLIS);
         if (excusedTicksLeft > 0 && --excusedTicksLeft == 0) {
             excusedNanos = 0;
+            excuses.noteReturn();
+        } else if (excusedTicksLeft == 0) {
+            excuses.noteRestoredFor(1.0 / Ticks.PER_SECOND);
         }
         if (commits > 0) {
             warning = COMMITS_PER_SLOW_ONE * slowCommits >= commits ? Verdict.LATE : Verdict.ON_TIME;
@@ -144,20 +161,29 @@ public final class QuietDelay {
         if (++slowTicks < STANDING_TICKS) {
             return Verdict.UNKNOWN;
         }
-        standingNanos = owedSteps == 0 ? medianNanos : Math.min(standingNanos, medianNanos);
-        owedSteps += STEPS_PER_CUT;
-        if (owedSteps < STEPS_PER_CUT * CUTS_IN_VAIN) {
+        if (owedSteps == 0) {
+            vainTicks = 0;
+            standingNanos = medianNanos;
+        }
+        standingNanos = Math.min(standingNanos, medianNanos);
+        owedSteps = Math.min(owedSteps + STEPS_PER_CUT, MOST_OWED_STEPS);
+        // Sooner, these commits may have waited behind what a larger window let in.
+        if (!isAnyHeldBack || nanosSinceAvoidableQueue < 2 * medianNanos) {
+            return Verdict.LATE;
+        }
+        if (++vainTicks < VAIN_TICKS) {
             return Verdict.LATE;
         }
         excusedNanos = standingNanos;
-        excusedTicksLeft = MEMORY_TICKS;
+        excuses.noteFailure();
+        excusedTicksLeft = (int) (excuses.waitSeconds() * Ticks.PER_SECOND);
         owedSteps = slowTicks = 0;
         return Verdict.EXCUSED;
     }
 
     /** Behind a flood no commit may be fast, and the aim would rise each minute. So that time isn't counted. */
     private void ageFastest() {
-        if (!hasAvoidableQueue && ++rememberedTicks == MEMORY_TICKS) {
+        if (!hasAvoidableQueue && ++rememberedTicks == MEMORY_SECONDS * Ticks.PER_SECOND) {
             earlierFastestNanos = fastestNanos;
             fastestNanos = NONE;
             rememberedTicks = 0;

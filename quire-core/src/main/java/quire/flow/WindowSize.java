@@ -51,7 +51,7 @@ final class WindowSize {
     }
 
     void onHeldBack() {
-        quietDelay.noteHeldBack(bytes > leastBytes);
+        quietDelay.noteHeldBack(bytes >= 2 * leastBytes);
     }
 
     void onRelease(int cost) {

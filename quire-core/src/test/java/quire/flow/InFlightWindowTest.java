@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.Ticks;
 
 class InFlightWindowTest {
     private static final int MIB = 1 << 20;
@@ -150,6 +154,35 @@ class InFlightWindowTest {
         });
 
         assertThat(held.skip(100).min().orElseThrow()).isGreaterThan(4 * MIB);
+    }
+
+    /** As on virtual machines whose hosts are busy. Hot commits take twice as long as quiet ones, whatever the load. */
+    @ParameterizedTest
+    @ValueSource(ints = {26, 35, 63})
+    void aSteadyTenantSeldomFallsBehindWhereDelaysWanderAroundTheAim(int usualMillis) {
+        var random = new Random(usualMillis);
+        double bytesPerTick = 2.5e6;
+        double weather = 0;
+        double backlog = 0;
+        int ticksASecondBehind = 0;
+
+        for (int tick = 0; tick < 20_000; tick++) {
+            weather = 0.8 * weather + 0.6 * random.nextGaussian();
+            double millis = usualMillis * Math.exp(0.4 * weather);
+            double tripsPerTick = Ticks.MILLIS / (2 * millis);
+            int batches = 0;
+            for (backlog += bytesPerTick; backlog > 0 && window.hasRoomFor("steady"); batches++) {
+                window.take("steady", BATCH);
+                backlog -= BATCH * tripsPerTick;
+            }
+            IntStream.range(0, batches).forEach(_ -> window.release("steady", BATCH));
+            DoubleStream.of(4, millis, millis).forEach(each -> budget.onQuietCommit((long) (each * 1e6)));
+            budget.tick();
+            window.tick();
+            ticksASecondBehind += backlog > Ticks.PER_SECOND * bytesPerTick ? 1 : 0;
+        }
+
+        assertThat(ticksASecondBehind).isLessThan(2000);
     }
 
     @Test
