@@ -81,4 +81,4 @@ Real nodes of 0.4.0 show it too: at 200 Mbit/s, quiet writes took 3.5 s as a fol
 - **On a shallow queue, quiet writes were slower than in 0.4.0** in most steps, 40 to 48 ms against 20 to 40. The cause wasn't traced. A tolerance that has grown past the queue's depth would never shrink again, in either pacer.
 - **A path that grows a few milliseconds longer wears the rate down** by up to a third, until its old delay is forgotten after 5 to 10 s. That is as it was.
 - **Large batches on a link that is half idle aren't spread out** unless it has once been full, since probes go ahead of them. That is as it was.
-- **A narrow way into one node, which several others fill,** gave a quiet p99 of 235 ms, and 270 in 0.4.0.
+- **A narrow way into one node, which several others fill,** gave a quiet p99 of 235 ms, and 270 in 0.4.0. In the simulator that node then leaves its in-sync sets, and on two seeds of three the quiet p90 is 1.1 to 1.6 s for about 4 s. The cause wasn't traced.

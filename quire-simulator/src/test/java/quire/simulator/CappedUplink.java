@@ -32,16 +32,18 @@ final class CappedUplink {
     private final class Connection {
         final ArrayDeque<Pending> pending = new ArrayDeque<>();
         final SendBacklog backlog = new SendBacklog();
+        final int node;
         final Pacer.@Nullable Flow flow;
         long givenBytes;
         long deliveredBytes;
 
         Connection(Way way) {
+            node = way.node;
             flow = way.lane.isPaced() ? pacer.open(way.node, sender.elapsedNanos(), this::write) : null;
         }
 
         void write(long bytes) {
-            carry(bytes, () -> {
+            carry(node, bytes, () -> {
                 deliveredBytes += bytes;
                 while (!pending.isEmpty() && pending.element().end <= deliveredBytes) {
                     pending.remove().arrival.run();
@@ -123,7 +125,7 @@ final class CappedUplink {
     /** It is stamped when that node's engine gets to it, and the report queues on that node's own way out. */
     private void probe(int node) {
         long sentNanos = sender.elapsedNanos();
-        carry(PROBE_BYTES, () -> {
+        carry(node, PROBE_BYTES, () -> {
             if (cluster.node(node).process() instanceof NodeProcess peer
                     && cluster.network().connects(sender.member.node(), node)) {
                 peer.engine().execute(() -> report(peer, sentNanos, peer.elapsedNanos()));
@@ -134,11 +136,13 @@ final class CappedUplink {
     private void report(NodeProcess peer, long sentNanos, long arrivedNanos) {
         Runnable arrival =
                 () -> sender.engine().execute(() -> pacer.onReport(peer.member.node(), sentNanos, arrivedNanos));
-        cluster.network().uplinkOf(peer).carry(PROBE_BYTES, arrival);
+        cluster.network().uplinkOf(peer).carry(sender.member.node(), PROBE_BYTES, arrival);
     }
 
-    private void carry(long bytes, Runnable arrival) {
+    private void carry(int to, long bytes, Runnable arrival) {
         freeAt = Math.max(freeAt, world.now()) + (double) bytes * World.SECOND / bytesPerSecond.getAsLong();
-        world.after((long) freeAt + cluster.blueprint.networkMicros - world.now(), arrival);
+        world.after(
+                (long) freeAt + cluster.blueprint.networkMicros - world.now(),
+                () -> cluster.network().passInto(to, bytes, arrival));
     }
 }

@@ -35,6 +35,15 @@ public final class SimulatedNetwork {
     /** A message on its way. */
     public record Envelope(int from, int to, Message message) {}
 
+    private static final class Downlink {
+        final long bytesPerSecond;
+        double freeAt;
+
+        Downlink(long bytesPerSecond) {
+            this.bytesPerSecond = bytesPerSecond;
+        }
+    }
+
     /** Keeps back the messages that match, until it is told what to do with them. */
     public final class Hold {
         private final Predicate<Envelope> which;
@@ -90,6 +99,7 @@ public final class SimulatedNetwork {
     private final long[][] bytesPerSecond;
     private final RandomStream[] streams;
     private final Map<Integer, CappedUplink> uplinks = new HashMap<>();
+    private final Map<Integer, Downlink> downlinks = new HashMap<>();
     private final List<Hold> holds = new ArrayList<>();
     private ObjIntConsumer<Envelope> meter = (_, _) -> {};
     private int firstUnreportedJournal = Integer.MAX_VALUE;
@@ -175,6 +185,20 @@ public final class SimulatedNetwork {
     /** All that any one node sends to the others shares so much from now on, and is paced. It can be changed, but not lifted. */
     public void capUplinks(long newBytesPerSecond) {
         uplinkBytesPerSecond = newBytesPerSecond;
+    }
+
+    /** All that comes to the node from {@linkplain #capUplinks capped uplinks} shares so much from now on, in one queue. */
+    public void capDownlink(SimulatedNode node, long newBytesPerSecond) {
+        downlinks.put(node.id(), new Downlink(newBytesPerSecond));
+    }
+
+    void passInto(int node, long bytes, Runnable arrival) {
+        if (downlinks.get(node) instanceof Downlink link) {
+            link.freeAt = Math.max(link.freeAt, world.now()) + (double) bytes * World.SECOND / link.bytesPerSecond;
+            world.after((long) link.freeAt - world.now(), arrival);
+        } else {
+            arrival.run();
+        }
     }
 
     CappedUplink uplinkOf(NodeProcess sender) {

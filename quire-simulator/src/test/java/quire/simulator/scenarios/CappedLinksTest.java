@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.metadata.JournalKind;
 import quire.model.metadata.JournalRow;
 import quire.simulator.Attempt;
@@ -132,6 +134,32 @@ class CappedLinksTest {
         assertThat(run.isInSync(node)).isTrue();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A connection clears its backlog in about a second, whatever the pacer allows",
+            withExceptions = AssertionError.class)
+    void quietWritesStayQuickWhileANodeReturnsOverFullLinks() {
+        var run = new Run(1);
+        SimulatedNode node = run.cluster.node(run.random.nextInt(3));
+        run.offer(1.2, ofSeconds(2));
+        node.kill();
+        run.offer(1.2, ofSeconds(4));
+        node.start();
+
+        run.assertQuietWritesStayQuick(1.2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "No node paces what is sent to it", withExceptions = AssertionError.class)
+    void quietWritesStayQuickThoughTheOthersFillTheWayIntoOneNode() {
+        seeds().mapToObj(Run::new).forEach(run -> {
+            run.cluster.network().capUplinks(10L * BYTES_PER_SECOND);
+            run.cluster.network().capDownlink(run.cluster.node(run.random.nextInt(3)), BYTES_PER_SECOND);
+
+            run.assertQuietWritesStayQuick(1.3);
+        });
+    }
+
     private static final class Run {
         final Random random;
         final SimulatedCluster cluster;
@@ -200,6 +228,13 @@ class CappedLinksTest {
             int carried =
                     producers.stream().mapToInt(PlainProducer::acknowledged).sum() - before;
             return carried / messagesPerSecond() / producers.size() / time.toSeconds();
+        }
+
+        void assertQuietWritesStayQuick(double partOfTheLinks) {
+            for (int second = 0; second < 12; second += 2) {
+                offer(partOfTheLinks, ofSeconds(2));
+                assertThat(quietP90()).as("after %d s", second + 2).isLessThan(ofMillis(100));
+            }
         }
 
         private static double messagesPerSecond() {
