@@ -20,6 +20,7 @@ The review proposed no cuts at all for those 30 s. A flood on a slow disk far aw
 ## Delays that wander
 
 The first version set a delay aside after sixteen cuts that hadn't been made up. On thirty virtual machines at a calm 750,000 a second, quiet commits wandered around the aim. The five worst nodes then held hot writes back for 9 to 14% of the time, and some waited 3.9 s.
+After a zone had failed, one node counted as late for most of 100 s, and led 30,000 messages a second where it had led 44,000.
 A window could hover at its least without ever reaching that count. A model with such delays, which `InFlightWindowTest` now has, showed that this was **worse than 0.4.0**.
 
 | when a delay is set aside | a tenant of 25 MB/s is over 1 s behind, as a part of the time, for a usual delay of 26; 35; 63 ms | quiet p90 beside a flood in quiet journals on the capped link below, ms, for five seeds |

@@ -54,3 +54,5 @@ The rate is thousands acknowledged a second, beside a calm 450. The p99 is that 
 - **A wrong guess** was the shared flusher. On a machine that other work starved, flushes took 20 to 100 ms with the window open, and were all of a quiet commit. So a gate before the log was built. On the idle machine they take under 5 ms, and it gains nothing. A slow disk might tell another story.
 - **A second** was the generator, whose hot clients shared threads with quiet ones. Those that surge now have their own, and the p99 didn't fall.
 - **More weight for the client loops** moves the wait into the commit, whose median rose from 6 ms to 10.
+
+**What stands in the way** of a quiet p99 of 50 ms is the client loops' work for hot tenants. Sending large replies in slices is the next thing to time. [An earlier try](../decisions/messages-of-8-mib.md#tracing-it) was inconclusive.
