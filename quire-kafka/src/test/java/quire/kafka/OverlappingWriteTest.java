@@ -34,6 +34,7 @@ import quire.model.metadata.Topic;
 class OverlappingWriteTest {
     private static final String ORDERS = "shop.orders";
     private static final int OTHER_NODE = 2;
+    private static final int FORWARDED_WRITES = 5;
 
     private final TestServer oldLeader = new TestServer(4 << 20);
     private final TestServer newLeader = new TestServer(4 << 20);
@@ -50,10 +51,8 @@ class OverlappingWriteTest {
         newLeader.broker.addNode(OTHER_NODE, oldLeader.port);
         newLeader.broker.otherFrontEnd = oldLeader.broker.ownFrontEnd;
         oldLeader.broker.otherFrontEnd = question -> {
-            // Both servers take themselves for the same node.
-            ByteBuffer.wrap(question).putInt(Integer.BYTES, OTHER_NODE);
             rounds.incrementAndGet();
-            return network.thenCompose(_ -> newLeader.broker.ownFrontEnd.apply(question));
+            return network.thenCompose(_ -> newLeader.broker.ownFrontEnd.apply(asFromOtherNode(question)));
         };
     }
 
@@ -164,6 +163,48 @@ class OverlappingWriteTest {
         send(toNew, "fourth");
 
         assertThat(offsets(toNew, 1)).containsExactly(3L);
+    }
+
+    /** As in a rolling restart, where each node has lately been both. */
+    @Test
+    void itWaitsEvenIfTheOldLeaderHasLatelyHadAForwarderOfItsOwn() throws InterruptedException {
+        forwardTheOtherWay();
+        sendDuringTheHandover("first", "second");
+        offsets(toOld, 2);
+        var isAsked = new CompletableFuture<Void>();
+        network = isAsked.thenRunAsync(() -> {}, CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS));
+        // For longer than a client is taken to have stayed with a node.
+        Thread.sleep(400);
+        int roundsBefore = rounds.get();
+
+        send(toOld, "third");
+        await("the old leader asks the new one", () -> rounds.get() > roundsBefore);
+        send(toNew, "fourth");
+        isAsked.complete(null);
+
+        offsets(toOld, 1);
+        offsets(toNew, 1);
+        assertThat(stored()).containsExactly("first", "second", "third", "fourth");
+    }
+
+    private void forwardTheOtherWay() {
+        newLeader.broker.otherFrontEnd = question -> oldLeader.broker.ownFrontEnd.apply(asFromOtherNode(question));
+        newLeader.broker.holdAppends(true);
+        send(toNew, "long ago", "long ago too");
+        await("both wait for the handover", () -> newLeader.broker.heldAppends() == 2);
+        newLeader.broker.setLeader(0, OTHER_NODE);
+        newLeader.broker.holdAppends(false);
+        offsets(toNew, 2);
+        newLeader.broker.setLeader(0, InMemoryBroker.NODE);
+    }
+
+    /** Both servers take themselves for the same node. */
+    private static byte[] asFromOtherNode(byte[] question) {
+        ByteBuffer fields = ByteBuffer.wrap(question);
+        if (fields.getInt() == FORWARDED_WRITES) {
+            fields.putInt(OTHER_NODE);
+        }
+        return question;
     }
 
     @Test

@@ -76,9 +76,15 @@ final class ForwarderWaits {
         return sources.isEmpty() ? null : await(new LinkedHashSet<>(sources), writes.getFirst(), loop);
     }
 
-    /** Each partition gives them once in an epoch, also if this node is to forward the write in its turn. */
+    /**
+     * Each partition gives them once in an epoch, and only at its leader. A write that waited elsewhere would be left out of this
+     * node's backlog, and so be overtaken at the leader.
+     */
     private List<Integer> takeNodesToAwait(Topic topic, int partition) {
         Route route = locator.catalog().routeOf(topic, partition);
+        if (locator.topology().journal(route.journal()).leader() != locator.broker().nodeId()) {
+            return List.of();
+        }
         List<Integer> forwarders = forwarded.forwardersOf(topic.number());
         if (forwarders.isEmpty() && !arrivals.hasJustArrived(route)) {
             return List.of();
