@@ -99,7 +99,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
                 probe,
                 meter,
                 takeover,
-                new LeadershipCheck(log, isOutOfTouch),
+                new LeadershipCheck(leader, isOutOfTouch),
                 led,
                 listeners);
     }

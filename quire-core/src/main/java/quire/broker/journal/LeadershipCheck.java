@@ -3,6 +3,7 @@ package quire.broker.journal;
 import java.util.function.BooleanSupplier;
 import quire.broker.replica.LeaderLog;
 import quire.model.Ticks;
+import quire.replication.JournalLeader;
 
 /**
  * Has a leader that is out of touch with the controllers ask its followers, once a second, whether it still leads.
@@ -11,14 +12,13 @@ import quire.model.Ticks;
 public final class LeadershipCheck {
     private static final int INTERVAL_TICKS = Ticks.PER_SECOND;
 
-    private final LeaderLog log;
+    private final JournalLeader leader;
     private final BooleanSupplier isOutOfTouch;
     private long round;
     private int ticksSinceAsking = INTERVAL_TICKS;
-    private boolean isOverdue;
 
-    public LeadershipCheck(LeaderLog log, BooleanSupplier isOutOfTouch) {
-        this.log = log;
+    public LeadershipCheck(JournalLeader leader, BooleanSupplier isOutOfTouch) {
+        this.leader = leader;
         this.isOutOfTouch = isOutOfTouch;
     }
 
@@ -26,21 +26,14 @@ public final class LeadershipCheck {
         if (!isOutOfTouch.getAsBoolean()) {
             round = 0;
             ticksSinceAsking = INTERVAL_TICKS;
-        } else if (++ticksSinceAsking >= INTERVAL_TICKS && isAnswered()) {
-            round = log.leader().requestConfirmation();
+        } else if (++ticksSinceAsking >= INTERVAL_TICKS && leader.confirmedRound() >= round) {
+            round = leader.requestConfirmation();
             ticksSinceAsking = 0;
-            isOverdue = false;
         }
-        // Followers that have long left a write unanswered needn't be waited for again.
-        isOverdue |= ticksSinceAsking > LeaderLog.STUCK_TICKS || log.isCutOff();
     }
 
     /** It lasts until the followers answer, or a controller is heard again. */
     boolean hasFailed() {
-        return isOverdue && !isAnswered();
-    }
-
-    private boolean isAnswered() {
-        return log.leader().confirmedRound() >= round;
+        return leader.confirmedRound() < round && ticksSinceAsking > LeaderLog.STUCK_TICKS;
     }
 }

@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,22 +32,6 @@ class MinoritySplitTest extends OneJournalStory {
             assertThat(orders.produceVia(a, "retry " + retry).awaitOutcome()).isEqualTo(Outcome.NOT_LEADER);
             cluster.runFor(ofSeconds(1));
         }
-    }
-
-    /** Java's producer retries any other refusal at the same node. */
-    @Test
-    void aLeaderWhoseFollowersFellSilentFirstStopsServingAsSoonAsItLosesTheController() {
-        cluster.network().holdMetadataFor(a);
-        cluster.nodes().stream()
-                .filter(node -> node != a)
-                .forEach(node -> cluster.network().cutOneWay(a, node));
-        orders.produceVia(a, "caught");
-        cluster.runUntil(() -> a.broker().servingState() == ServingState.CONTROLLER_UNREACHABLE, ofSeconds(6));
-
-        cluster.runFor(ofMillis(500));
-
-        assertThat(orders.produceVia(a, "retry").awaitOutcome()).isEqualTo(Outcome.NOT_LEADER);
-        assertThat(a.broker().hasStoodDown(orders.journal())).isTrue();
     }
 
     @Test
