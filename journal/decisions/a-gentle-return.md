@@ -88,17 +88,20 @@ The figures are of the return alone. Each is one restart, on a host that other p
 |---|--:|--:|--:|--:|--:|
 | Each as soon as it is in sync there | 3 | 1,753 | 1,819 | 350 | 7 |
 | All at once, when it has caught up | 1 or more | 494 or more | 1,073 or more | 471 | 10 |
-| As in 0.4.0 | 0, 1 | 47, 50 | 199, 187 | 241, 292 | 25, 25 |
-| **Two places a second, once it has caught up** | 0 | 47 | 315 | 246 | 20 |
+| **As in 0.4.0** | 0, 1 | 47, 50 | 199, 187 | 241, 292 | 25, 25 |
+| Two places a second, once it has caught up | 0 | 47 | 315 | 246 | 20 |
 
 The next stop began two seconds into the second row's return, so only those two count.
 
 **So the pace earns its place.** Without it the new process filled both its cores for 1.5 s: a third of a core went to the compiler, another to handshakes, and the engine waited for a core longer than it ran.
 
-**Two of its rules didn't, and are gone.** One slowed the return while the node committed later than its peers. That was a second answer to what capacity already judges, and such a node got all its journals anyway. The other allowed only one journal in the first second.
+**Two of its rules seemed not to, and were deleted.** One slowed the return while the node committed later than its peers. That was a second answer to what capacity already judges, and such a node got all its journals anyway. The other allowed only one journal in the first second.
 Without it, the first hot journals' slowest write took 315 ms instead of 138 to 199.
 
-The patience of five seconds stays. Without it, one replica that never catches up would keep its node from leading anything, and a move to that node from ending.
+**That was a wrong guess, and both are back.** Six nodes have 660 connections each. On thirty machines, a new process that took back 4,000 was out of CPU for 25 s, while it got a quiet journal each second. Clients timed out and dialled again:
+the generator's writes waited 15 to 31 s, and Java's 3 to 4 s. Nothing but the rule on lateness could have slowed that. Whether it is enough wasn't measured, and it may not be: it sees commits, and logins wait elsewhere.
+
+The patience of five seconds stays too. Without it, one replica that never catches up would keep its node from leading anything, and a move to that node from ending.
 
 ## The rules in 0.4.0
 

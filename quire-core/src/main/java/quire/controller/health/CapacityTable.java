@@ -44,6 +44,9 @@ public final class CapacityTable {
     private final Map<Integer, NodeCapacity> capacities = new HashMap<>();
     private final Map<Integer, Member> members = new HashMap<>();
 
+    /** Those that were late with their own commits in the last second. */
+    private final Set<Integer> lateLeaders = new HashSet<>();
+
     /** Those that are full with the rest of the cluster. */
     private final Set<Integer> full = new HashSet<>();
 
@@ -93,6 +96,11 @@ public final class CapacityTable {
         return capacities.get(node) instanceof NodeCapacity capacity && capacity.isSaturated();
     }
 
+    /** Whether its commits kept pace with its peers' in the last second. Unlike the verdict, this makes no allowance for a new process. */
+    public boolean keepsUpAsLeader(int node) {
+        return !lateLeaders.contains(node);
+    }
+
     /** Whether hardly a node has room, so that moving load would only add work. */
     public boolean isClusterFull() {
         return drainingSeconds > 0;
@@ -123,6 +131,10 @@ public final class CapacityTable {
             double seconds) {
         capacities.keySet().retainAll(topology.nodes().keySet());
         members.keySet().retainAll(topology.nodes().keySet());
+        lateLeaders.clear();
+        topology.nodes().keySet().stream()
+                .filter(id -> readings.ratioAsLeader(id) > NodeCapacity.LATE)
+                .forEach(lateLeaders::add);
         holdingSeconds.replaceAll((_, left) -> left - seconds);
         holdingSeconds.values().removeIf(left -> left <= 0);
         topology.nodes().keySet().stream()

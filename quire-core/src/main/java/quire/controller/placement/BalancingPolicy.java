@@ -25,6 +25,9 @@ public interface BalancingPolicy extends LeadershipLoad {
     /** Whether its leader has lately declined to hand it over, since workers would have lost their locks. */
     boolean hasDeclinedHandover(JournalRow journal);
 
+    /** Whether the node's commits keep pace with its peers' just now, so that it can take another journal. */
+    boolean keepsUpAsLeader(int node);
+
     /**
      * Called once a second while there are journals, after repair has had its turn.
      *

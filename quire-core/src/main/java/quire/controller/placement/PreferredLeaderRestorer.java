@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -34,10 +35,11 @@ final class PreferredLeaderRestorer {
     private final FailureDetector detector;
     private final ToDoubleFunction<JournalRow> weights;
     private final Int2IntOpenHashMap secondsWaited = new Int2IntOpenHashMap();
-    private final HandoverThrottle throttle = new HandoverThrottle();
+    private final HandoverThrottle throttle;
     private int calmSeconds = AFTERMATH_SECONDS;
 
-    PreferredLeaderRestorer(FailureDetector detector, ToDoubleFunction<JournalRow> weights) {
+    PreferredLeaderRestorer(FailureDetector detector, ToDoubleFunction<JournalRow> weights, IntPredicate keepsUp) {
+        this.throttle = new HandoverThrottle(keepsUp);
         this.detector = detector;
         this.weights = weights;
     }

@@ -24,7 +24,7 @@ public final class ReassignmentPlanner {
     public ReassignmentPlanner(FailureDetector detector, JournalPool pool, BalancingPolicy policy) {
         this.pool = pool;
         this.policy = policy;
-        this.restorer = new PreferredLeaderRestorer(detector, policy::weightOf);
+        this.restorer = new PreferredLeaderRestorer(detector, policy::weightOf, policy::keepsUpAsLeader);
         this.mover = new ReplicaMover(
                 detector,
                 pool,

@@ -156,6 +156,11 @@ public final class MovePolicy implements BalancingPolicy {
                 .toList();
     }
 
+    @Override
+    public boolean keepsUpAsLeader(int node) {
+        return capacities.keepsUpAsLeader(node);
+    }
+
     private void sendHome(Topology topology) {
         keptUntil.values().removeIf(until -> until <= tick);
         returns.forgetOld(tick);

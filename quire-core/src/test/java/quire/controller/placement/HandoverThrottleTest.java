@@ -20,7 +20,8 @@ import quire.protocol.NodeReport;
 class HandoverThrottleTest {
     private static final int RETURNED = 1;
 
-    private final HandoverThrottle throttle = new HandoverThrottle();
+    private boolean keepsUp;
+    private final HandoverThrottle throttle = new HandoverThrottle(_ -> keepsUp);
     private final PendingCommit pending = new PendingCommit(new Topology(new TreeMap<>(), List.of()));
 
     HandoverThrottleTest() {
@@ -34,19 +35,22 @@ class HandoverThrottleTest {
     }
 
     @Test
-    void aNodeLeadsNothingUntilItHasCaughtUpOnEverything() {
+    void aNodeLeadsNothingUntilItHasCaughtUpOnEverythingAndThenBeginsWithOneJournal() {
         pending.put(journal(1).withInSync(members(2, 3)));
-        assertEquals(List.of(0, 0, 0), admittedEachSecond(3));
+        assertEquals(List.of(0, 0, 0), admittedEachSecond(3, true));
 
         pending.put(journal(1).withInSync(members(1, 2, 3)));
-        assertEquals(List.of(2, 2), admittedEachSecond(2));
+        assertEquals(List.of(1), admittedEachSecond(1, true));
+
+        pending.put(journal(0).withLeader(RETURNED));
+        assertEquals(List.of(2), admittedEachSecond(1, true));
     }
 
     @Test
     void oneReplicaThatNeverCatchesUpDoesNotKeepItsNodeIdle() {
         pending.put(journal(1).withInSync(members(2, 3)));
 
-        assertEquals(List.of(0, 0, 0, 0, 1, 0, 0, 0, 0, 1), admittedEachSecond(10));
+        assertEquals(List.of(0, 0, 0, 0, 1, 0, 0, 0, 0, 1), admittedEachSecond(10, true));
     }
 
     @Test
@@ -55,7 +59,7 @@ class HandoverThrottleTest {
 
         for (long mib = 1; mib < 2000; mib++) {
             throttle.report(RETURNED, mib << 20, List.of());
-            assertEquals(List.of(0, 0, 0), admittedEachSecond(3));
+            assertEquals(List.of(0, 0, 0), admittedEachSecond(3, true));
         }
     }
 
@@ -71,7 +75,16 @@ class HandoverThrottleTest {
         return new NodeReport.Load(journal, costPerSecond, 0, List.of(), List.of());
     }
 
-    private List<Integer> admittedEachSecond(int seconds) {
+    @Test
+    void aNodeThatCommitsLateGetsItsJournalsSlowlyUntilItKeepsUp() {
+        pending.put(journal(0).withLeader(RETURNED));
+
+        assertEquals(List.of(0, 0, 0, 0, 1, 0), admittedEachSecond(6, false));
+        assertEquals(List.of(2, 2), admittedEachSecond(2, true));
+    }
+
+    private List<Integer> admittedEachSecond(int seconds, boolean isOnTime) {
+        keepsUp = isOnTime;
         return IntStream.range(0, seconds)
                 .mapToObj(_ ->
                         throttle.admit(Set.of(RETURNED), pending.topology()).get(RETURNED))
