@@ -1,5 +1,5 @@
 # A write that an old leader held was overtaken
-<!-- index: Clients, groups and tenants | a rolling restart reordered Java without idempotence, since a former leader waited for its own forwarders and left that request out of its backlog -->
+<!-- index: Producers | a rolling restart reordered Java without idempotence, since a former leader waited for its own forwarders and left that request out of its backlog -->
 
 **Found** by an independent test of load control, in 0.4.0 too.
 

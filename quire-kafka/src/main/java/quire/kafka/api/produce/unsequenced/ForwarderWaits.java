@@ -82,7 +82,8 @@ final class ForwarderWaits {
      */
     private List<Integer> takeNodesToAwait(Topic topic, int partition) {
         Route route = locator.catalog().routeOf(topic, partition);
-        if (locator.topology().journal(route.journal()).leader() != locator.broker().nodeId()) {
+        if (locator.topology().journal(route.journal()).leader()
+                != locator.broker().nodeId()) {
             return List.of();
         }
         List<Integer> forwarders = forwarded.forwardersOf(topic.number());
