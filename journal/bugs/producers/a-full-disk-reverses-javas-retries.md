@@ -17,18 +17,20 @@ and a partition that is moved for room. So it was left out.
 |---|---|
 | Refuse an early batch, and hold nothing | Each round of retries is the reverse of the last, with new batches at its end. So a producer with a backlog would never get back in order, and would store a batch or two for each back-off |
 | Hold retries before the engine, as the patch did | They would also wait while the disk is still full, and hold up the answers for the connection's other partitions |
-| Store a held batch when its wait ends | Held batches can take all five of the client's requests, so that the missing one can't be sent. They are refused instead, three times, unless the client has never retried |
 
-**Measured** on three nodes with disks of 200 MiB, ten producers, and four freeings in each run. Before, there were 66 steps back in 6,790 sends. With the fix there were none in 7,869, nor in 7,549 to six partitions with 30 sends open.
-The run before had four changes of leader and the others none, so they aren't strictly alike. Two runs that wrote three times as fast overshot a leader's disk, which then gave its journal up, and had 31 and 8 steps back. All 8 came at that change.
+**What a wait in vain means** can't be known. The missing batch may have been given up, or the held ones may have all five of the client's requests. Independent tests broke each attempt to serve both:
 
-**A bug in the fix,** found by an independent test under load. Batches that a producer had given up were owed for ever. Long afterwards its writes waited 10.5 s, and with `retries=1` 50 of 500 failed.
-A partition's order is now forgotten after 3 s without a request, and a held batch is refused no more often than its client has been seen to retry.
+| after 1.5 s | what happened |
+|---|---|
+| Refuse the held ones to make room, up to three times for each partition | No step back in 7,869 sends to one partition, nor in 7,549 to six, though those took up to 20 s. But batches that had been given up were owed for ever: later writes waited 10.5 s in a healthy cluster, and with `retries=1` 50 of 500 failed |
+| The same, and forget a partition's order after 3 s of silence | A client that was frozen for 6 s had given nothing up, and 8 of 8 were reordered |
+| The same, and keep those that have come again | With 40 busy partitions, each paid in turn while more batches expired. About 130 sends failed after the cluster was healthy, and none on 0.4.0 |
+| **Forget all that the connection is owed, and store the held ones** | Chosen. No step back in 7,537 sends to one partition. With 40 partitions and batches given up, about 130 were reordered as room came, much as on 0.4.0, and none waited or failed afterwards |
 
-**And another,** found by an independent test of the fix. Giving up a dead batch also forgot those that were only pausing, so 7 of 10 producers that gave something up had acknowledged messages reordered. Only those that haven't come since the waits began are forgotten now.
+These ran on three nodes with disks of 200 MiB. Without any fix, ten producers had 66 steps back in 6,790 sends, though that run also had four changes of leader.
 
 **Tests.** `RefusedWriteOrderTest`.
 
-**Cost.** If a client has given a batch up within seconds of there being room again, the partition's next batches wait for 1.5 s, and as long again for each of up to three retries.
+**Cost.** If a client has given a batch up, its next write to that partition waits 1.5 s, once for a connection.
 
-**What stays.** The order is the connection's, so it is lost if the partition changes its node or the connection breaks while batches are owed.
+**What stays.** Order can still be lost with several partitions on a connection, after a batch has been given up, or if the leader or the connection changes while batches are owed.

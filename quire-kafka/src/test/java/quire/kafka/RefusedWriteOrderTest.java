@@ -17,6 +17,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.kafka.compat.ClientSoftware;
 import quire.model.Outcome;
 
@@ -116,66 +117,34 @@ class RefusedWriteOrderTest {
     }
 
     @Test
-    void heldRetriesAreRefusedToMakeRoomAndStillKeepTheirPlaces() {
+    @ExpectedToFail(
+            value = "Waiting on would fail writes whenever the missing batch has been given up",
+            withExceptions = AssertionError.class)
+    void heldRetriesLeaveAPlaceForOneThatCannotBeSentYet() {
         refuseThreeOfJavas();
         node.broker.isDiskFull = false;
         sendAll("third", "second");
-        assertThat(List.of(outcome(client), outcome(client))).containsOnly(Errors.NOT_ENOUGH_REPLICAS);
 
-        sendAll("second", "third", "first");
-
-        assertThat(offsetsOfNext(3)).containsExactly(1L, 2L, 0L);
+        assertThat(offsetsOfNext(2)).containsExactly(2L, 1L);
     }
 
     @Test
-    void aBatchThatJavaHasGivenUpHoldsTheOthersUpOnlyForAWhile() {
-        refuseThreeOfJavas();
-        node.broker.isDiskFull = false;
-        for (int tries = 0; tries < 3; tries++) {
-            sendAll("third", "second");
-            assertThat(List.of(outcome(client), outcome(client))).doesNotContain(Errors.NONE);
-        }
+    void aBatchThatJavaHasGivenUpCostsTheOthersNeitherARetryNorTheirOrder() {
+        refuseThreeOfJavasTwice();
 
-        sendAll("third", "second");
+        sendAll("third", "second", "fourth");
 
-        assertThat(offsetsOfNext(2)).containsExactly(1L, 0L);
+        assertThat(offsetsOfNext(3)).containsExactly(1L, 0L, 2L);
     }
 
     @Test
-    void oneThatIsOnlyPausingKeepsItsPlaceWhenAnotherIsGivenUp() throws InterruptedException {
-        refuseThreeOfJavas();
-        node.broker.isDiskFull = false;
-        for (int tries = 0; tries < 3; tries++) {
-            sendAll("third", "second");
-            assertThat(List.of(outcome(client), outcome(client))).doesNotContain(Errors.NONE);
-        }
-
-        sendAll("third");
-        Thread.sleep(1700);
-        sendAll("second");
-
-        assertThat(offsetsOfNext(2)).containsExactly(1L, 0L);
-    }
-
-    @Test
-    void batchesThatJavaGaveUpLongAgoCostLaterOnesNoRetry() throws InterruptedException {
+    void aClientThatStoodStillKeepsItsOrder() throws InterruptedException {
         refuseThreeOfJavasTwice();
         Thread.sleep(3500);
 
-        sendAll("fourth");
+        sendAll("fourth", "third", "second", "first");
 
-        assertThat(outcome(client)).isEqualTo(Errors.NONE);
-    }
-
-    @Test
-    void aHeldBatchIsRefusedNoMoreOftenThanItsClientRetries() {
-        refuseThreeOfJavasTwice();
-        sendAll("fourth");
-        if (outcome(client) != Errors.NONE) {
-            sendAll("fourth");
-
-            assertThat(outcome(client)).isEqualTo(Errors.NONE);
-        }
+        assertThat(offsetsOfNext(4)).containsExactly(3L, 2L, 1L, 0L);
     }
 
     private void refuseThreeOfJavasTwice() {

@@ -1,7 +1,5 @@
 package quire.kafka.api.produce.unsequenced;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.function.Consumer;
 import quire.broker.AppendResult;
 import quire.broker.RetryOrder;
@@ -23,46 +21,26 @@ record EarlyWrite(
     private static final int PATIENCE_MILLIS = 1500;
 
     void start() {
-        order.onHeard(partitionId, loop.clock().nanos(), MILLISECONDS.toNanos(2 * PATIENCE_MILLIS));
-        handOn();
-    }
-
-    private void handOn() {
         append.accept(result -> {
-            if (result.outcome() != Outcome.UNAVAILABLE || !tryHold(result)) {
-                answer(result);
+            if (result.outcome() != Outcome.UNAVAILABLE || !tryHold()) {
+                done.accept(result);
             }
         });
     }
 
-    private void answer(AppendResult result) {
-        order.onHeard(partitionId, loop.clock().nanos(), Long.MAX_VALUE);
-        done.accept(result);
-    }
-
-    private boolean tryHold(AppendResult refusal) {
-        var held = new RetryOrder.Held() {
-            @Override
-            public void tryAgain() {
-                loop.execute(EarlyWrite.this::handOn);
-            }
-
-            @Override
-            public void refuse() {
-                loop.execute(() -> answer(refusal));
-            }
-        };
-        boolean isHeld = order.holdIfEarly(partitionId, held);
+    private boolean tryHold() {
+        Runnable again = () -> loop.execute(this::start);
+        boolean isHeld = order.holdIfEarly(partitionId, again);
         if (isHeld) {
-            loop.execute(() -> watch(held));
+            loop.execute(() -> watch(again));
         }
         return isHeld;
     }
 
-    private void watch(RetryOrder.Held held) {
+    private void watch(Runnable again) {
         var _ = loop.after(PATIENCE_MILLIS, () -> {
-            if (order.onOverdue(partitionId, held)) {
-                watch(held);
+            if (order.onOverdue(partitionId, again)) {
+                watch(again);
             }
         });
     }
