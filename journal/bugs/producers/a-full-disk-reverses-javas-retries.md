@@ -25,7 +25,7 @@ and a partition that is moved for room. So it was left out.
 | Refuse the held ones to make room, up to three times for each partition | No step back in 7,869 sends to one partition, nor in 7,549 to six, though those took up to 20 s. But batches that had been given up were owed for ever: later writes waited 10.5 s in a healthy cluster, and with `retries=1` 50 of 500 failed |
 | The same, and forget a partition's order after 3 s of silence | A client that was frozen for 6 s had given nothing up, and 8 of 8 were reordered |
 | The same, and keep those that have come again | With 40 busy partitions, each paid in turn while more batches expired. About 130 sends failed after the cluster was healthy, and none on 0.4.0 |
-| **Forget all that the connection is owed, and store the held ones** | Chosen. No step back in 7,537 sends to one partition. With 40 partitions and batches given up, about 130 were reordered as room came, much as on 0.4.0, and none waited or failed afterwards |
+| **Forget all that the connection is owed, and store the held ones** | Chosen. No step back in 7,537 sends to one partition, but 215 in 8,479 to six. With 40 partitions and batches given up, about 130 were reordered as room came, much as on 0.4.0, and none waited or failed afterwards |
 
 These ran on three nodes with disks of 200 MiB. Without any fix, ten producers had 66 steps back in 6,790 sends, though that run also had four changes of leader.
 
