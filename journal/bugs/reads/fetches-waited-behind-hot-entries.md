@@ -13,7 +13,10 @@ It is an append of nothing at position 0, with which every log agrees. So it nee
 
 An answer also counts as a sign of life, which could hide a hot link that has stopped. So a question goes ahead only if the follower has flushed something in the same tick.
 
-**Test.** `ConfirmationsBehindEntriesTest` delays the hot links by 80 ms. A confirmation took 81 ms, and now takes under 20. It also checks that a stopped link isn't hidden.
+A review found that the first version multiplied what is sent again after a lost message. A follower reports a gap once, until an append fits its log, and this one always fits.
+So it reported the same gap after each question, and each time its leader sent all the rest again: entries went 6 to 15 times in the simulator. No question goes ahead now while there is a gap, and they go two or three times.
+
+**Test.** `ConfirmationsBehindEntriesTest` delays the hot links by 80 ms. A confirmation took 81 ms, and now takes under 20. It also checks that a stopped link isn't hidden, and counts what is sent again.
 
 | three nodes of one core, overloaded, with 1 MiB fetched for each partition | read, as a part of what was acknowledged, in alternate turns of 5 s |
 |---|---|

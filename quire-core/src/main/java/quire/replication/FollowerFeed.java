@@ -197,9 +197,11 @@ final class FollowerFeed {
     /**
      * A consumer that is behind waits for a round at each fetch. Behind the entries on a busy hot link, it would get less than its
      * producer sends. The answers show that the follower is alive, so they are asked for only while entries get through too.
+     * Nor does one go ahead while there is a gap: the follower would report that anew after each, and be sent all the rest again.
      */
     private void sendRoundAhead(long round) {
-        if (isHot && hasFlushedInThisTick && !unflushed.isEmpty() && roundSentAhead < round && progress.round < round) {
+        boolean areEntriesFlowing = hasFlushedInThisTick && gapStart == UNKNOWN;
+        if (isHot && areEntriesFlowing && !unflushed.isEmpty() && roundSentAhead < round && progress.round < round) {
             roundSentAhead = round;
             sentRound = round;
             send(Append.ofRoundAlone(journal, epoch, round, clock.nowMillis()));

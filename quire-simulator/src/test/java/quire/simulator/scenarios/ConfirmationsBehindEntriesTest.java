@@ -6,13 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quire.simulator.scenarios.MovePolicyTest.MOVABLE;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.Message.Lane;
 import quire.model.metadata.JournalKind;
+import quire.protocol.ReplicationMessage.Append;
+import quire.simulator.PlainProducer;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
@@ -54,6 +61,40 @@ class ConfirmationsBehindEntriesTest {
         var confirmed = confirm(leader);
 
         assertThat(cluster.await(confirmed)).isFalse();
+    }
+
+    /** A follower reports a gap again after each empty message, and its leader then sends all that follows the gap again. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 25, 50, 75})
+    void theyDoNotMultiplyWhatIsSentAgainAfterALostMessage(int millisIntoATick) {
+        var producer = new PlainProducer(partition, ofSeconds(60));
+        int follower = partition.followers().getFirst().id();
+        delayHotLinks(ofMillis(80));
+        writeAndConfirm(producer, 500 + millisIntoATick);
+        Map<Long, Integer> timesSent = new HashMap<>();
+        cluster.network().hold(envelope -> {
+            boolean isLost = timesSent.isEmpty();
+            if (envelope.to() == follower
+                    && envelope.message() instanceof Append append
+                    && append.journal() == partition.journal()) {
+                append.entries().forEach(entry -> timesSent.merge(entry.position(), 1, Integer::sum));
+            }
+            return isLost && !timesSent.isEmpty();
+        });
+        int before = producer.acknowledged();
+
+        writeAndConfirm(producer, 1000);
+
+        assertThat(producer.acknowledged()).isGreaterThan(before + 100);
+        assertThat(Collections.max(timesSent.values())).isBetween(2, 3);
+    }
+
+    private void writeAndConfirm(PlainProducer producer, int millis) {
+        for (int each = 0; each < millis; each++) {
+            producer.offer("event");
+            var _ = confirm(partition.leader());
+            cluster.runFor(ofMillis(1));
+        }
     }
 
     private void delayHotLinks(Duration delay) {
