@@ -45,7 +45,8 @@ enum Fault {
             case CONTROLLER_CHANGE -> cluster.deposeController();
         }
         return switch (this) {
-            case KILL, CLEAN_STOP, POWER_LOSS -> node::start;
+            case KILL, POWER_LOSS -> node::start;
+            case CLEAN_STOP -> node::startOnceStopped;
             case PAUSE -> node::resume;
             case ISOLATION, MUTE, DEAF -> () -> others.forEach(other -> network.mend(node, other));
             case ONE_WAY_CUT, TWO_NODE_CUT -> () -> network.mend(node, peer);
