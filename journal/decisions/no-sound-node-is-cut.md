@@ -58,11 +58,12 @@ The last two are 900 s with one lastingly weak node, on 3 seeds: one has half th
 | Small steps after a relapse, and stepping back | 24; 101 | 2 | 0 | 50; 24 | Stay: without stepping back, five stragglers of thirty made 22 moves where 5 are allowed |
 | `Demand` | 23; 99 | 2 | 0 | 50; 24 | **Deleted** |
 | Slowing a rise that the load hasn't followed | 24; 100 | 2 | 0 | 51; 24 | **Deleted** |
-| A quick return to the last failed trial's figure | 24; 100 | 2 | 0 | 51; 24 | **Deleted** |
+| A quick return to the last failed trial's figure | 24; 100 | 2 | 0 | 51; 24 | Deleted, and then restored: see below |
 | Remembering many relapses for longer | 24; 100 | 2 | 0 | 51; 24 | **Deleted** |
 | *All four deleted* | 27; 103 | 2 | 0 | 55; 29 | |
 
 So the deletions together cost about a tenth. After a change of controller, five stragglers of thirty made 3, 1, 11, 0, 28, 2, 4 and 0 moves in eight runs, where 0.4.0's rules made 6 at most in six. In the two high ones, a node was still climbing.
+None of these runs gives a weak node a passing fault, which is what the quick return is for. Without it, half a minute of lateness left such a node at 5% for 35 minutes, where it had had 31%. So a review restored the rule, with its test.
 Of the parts of "all nodes are full", the followers' queues and the excuse for faults in a surge each fail a test when off. The two seconds of filling fail none, but no model has a second's blip.
 
 In a third of the weak node's runs, the model calls all nodes full and never relieves it. Its neighbours there count as busy with a backlog that only it holds up, which real ones don't. Requiring two witnesses didn't end that, and missed two of the model's overloads. That case hasn't been looked for on real nodes.

@@ -72,6 +72,9 @@ public final class NodeCapacity {
     /** It has relapsed, or may have under an earlier controller. */
     private boolean isKnownWeak;
 
+    /** What its last relapse left it. The long pause comes here, not further down, where a passing fault may have put it since. */
+    private int pausePercent;
+
     /** @param known from the node's row, so that a new controller goes on where the last one was */
     public NodeCapacity(int node, Strain known) {
         this.node = node;
@@ -91,6 +94,7 @@ public final class NodeCapacity {
         if (percent == FULL) {
             relapses.noteRestoredFor(seconds);
             isKnownWeak &= relapses.hasReturned();
+            pausePercent = 0;
         }
         boolean isStarved = cause == Cause.STARVATION;
         // A starved node's slowest writes miss their limits long before its mean is far above its peers'.
@@ -113,7 +117,9 @@ public final class NodeCapacity {
     private void rise(double ratio, double aim, double seconds) {
         double credit = Math.clamp((aim - ratio) / (ON_TIME - 1), -MOST_CREDIT, MOST_CREDIT);
         onTimeSeconds = Math.max(-STEP_SECONDS, onTimeSeconds + credit * seconds);
-        if (percent < FULL && onTimeSeconds >= (relapses.hasReturned() ? STEP_SECONDS : relapses.waitSeconds())) {
+        if (percent < pausePercent && onTimeSeconds >= STEP_SECONDS) {
+            set(Math.min(percent + STEP, pausePercent), "keeps up");
+        } else if (percent < FULL && onTimeSeconds >= (relapses.hasReturned() ? STEP_SECONDS : relapses.waitSeconds())) {
             relapses.noteReturn();
             int step = isKnownWeak && lateness > QUICK ? (int) Math.ceil(WARY_STEP * percent) : STEP;
             // Less than half a step would move nothing.
@@ -146,9 +152,12 @@ public final class NodeCapacity {
     }
 
     private void lower(double most, String reason) {
-        isKnownWeak |= relapses.hasReturned();
-        relapses.noteFailure();
         set(Math.min(percent, (int) most), reason);
+        if (relapses.hasReturned()) {
+            isKnownWeak = true;
+            pausePercent = percent;
+        }
+        relapses.noteFailure();
     }
 
     /** For a second whose delays say nothing about the node's own capacity. */
@@ -171,6 +180,7 @@ public final class NodeCapacity {
     private void startAfresh(int newPercent, String reason) {
         suspend();
         relapses.forgive();
+        pausePercent = 0;
         isKnownWeak = false;
         set(newPercent, reason);
     }

@@ -39,6 +39,18 @@ class NodeCapacityTest {
     }
 
     @Test
+    void aPassingFaultDoesNotCostAWeakNodeItsLongPause() {
+        failedTrialsIn(3600);
+        double usual = capacity.fraction();
+
+        run(30, 4);
+        assertThat(capacity.fraction()).isLessThan(usual / 2);
+        run(20, 1);
+
+        assertThat(capacity.fraction()).isEqualTo(usual);
+    }
+
+    @Test
     void aStarvedNodeThatIsALittleLateIsCutToAQuarterInThreeSecondsAndRisesOnlyOnceItHasItsCoresBack() {
         run(2, 1.4, Cause.STARVATION);
         assertThat(capacity.fraction()).isEqualTo(1);
