@@ -1,17 +1,17 @@
 # Counting load control's constants
-<!-- index: Reviews and checks | from 204 named constants to 178, and from 92 times to 78, by one script -->
+<!-- index: Reviews and checks | from 204 named constants to 179, and from 92 times to 79, by one script -->
 
 A review of 0.4.0's design counted 210 named constants in load control, 102 of them times, in 38 files of 12 packages. It kept no list of the files.
 A later review rebuilt one from the fifteen loops that it names, and counted both trees by the script below.
 
 | | 0.4.0 (`deaaa1cf`) | after [the pacer](../decisions/a-simpler-pacer.md), [lateness](../decisions/one-meaning-of-late.md) and [capacity](../decisions/no-sound-node-is-cut.md) were simplified |
 |---|--:|--:|
-| Load control's constants | 204 | 178 |
-| Those named for times | 92 | 78 |
+| Load control's constants | 204 | 179 |
+| Those named for times | 92 | 79 |
 | Files that have any; their packages | 38; 12 | 39; 11 |
-| The whole product's constants named for times | 561 | 563 |
+| The whole product's constants named for times | 561 | 564 |
 
-So load control has 13% fewer constants and 15% fewer times. Ten of the 14 times were the pacer's. The whole product has no fewer, since the fixes of bugs since 0.4.0 added some.
+So load control has 12% fewer constants and 14% fewer times. Ten of the 13 times were the pacer's. The whole product has no fewer, since the fixes of bugs since 0.4.0 added some.
 
 **The rule for a time is the review's,** as far as can be told: it gives exactly its 561 for the whole product. **The list of files isn't quite,** since it gives 6 constants and 10 times fewer. Compare the two columns with each other, and not with 210 and 102.
 Neither count sees a number without a name, or those in `Work`'s table.

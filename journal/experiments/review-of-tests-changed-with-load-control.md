@@ -1,7 +1,7 @@
 # A review of the tests changed with load control
 <!-- index: Reviews and checks | a deleted test restored with its rule, a simulated stop that no longer restarted, and entries that were sent fifteen times -->
 
-A model that wrote none of the changes read every removed line of the tests, the simulator and the benchmarks' rig from `97e430e6`, where [the last review](review-of-tests-changed-since-0.4.0.md) ended, to `a4157c35`.
+A model that wrote none of the changes read every removed line of the tests, the simulator and the benchmarks' rig from `97e430e6`, where [the last review](review-of-tests-changed-since-0.4.0.md) ended, to `7a2c6e2d`.
 Verdicts are by reading, unless a figure is given. No real node was run. No limit, rate or seed of a campaign on real nodes changed, and no test was disabled.
 
 ## Restored

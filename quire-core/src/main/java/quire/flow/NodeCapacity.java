@@ -119,7 +119,8 @@ public final class NodeCapacity {
         onTimeSeconds = Math.max(-STEP_SECONDS, onTimeSeconds + credit * seconds);
         if (percent < pausePercent && onTimeSeconds >= STEP_SECONDS) {
             set(Math.min(percent + STEP, pausePercent), "keeps up");
-        } else if (percent < FULL && onTimeSeconds >= (relapses.hasReturned() ? STEP_SECONDS : relapses.waitSeconds())) {
+        } else if (percent < FULL
+                && onTimeSeconds >= (relapses.hasReturned() ? STEP_SECONDS : relapses.waitSeconds())) {
             relapses.noteReturn();
             int step = isKnownWeak && lateness > QUICK ? (int) Math.ceil(WARY_STEP * percent) : STEP;
             // Less than half a step would move nothing.
