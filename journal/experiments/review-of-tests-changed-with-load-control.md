@@ -1,7 +1,7 @@
 # A review of the tests changed with load control
 <!-- index: Reviews and checks | a deleted test restored with its rule, a simulated stop that no longer restarted, and entries that were sent fifteen times -->
 
-A model that wrote none of the changes read every removed line of the tests, the simulator and the benchmarks' rig from `97e430e6`, where [the last review](review-of-tests-changed-since-0.4.0.md) ended, to `7a2c6e2d`.
+A model that wrote none of the changes read every removed line of the tests, the simulator and the benchmarks' rig from `97e430e6`, where [the last review](review-of-tests-changed-since-0.4.0.md) ended, to `d54e74de`.
 Verdicts are by reading, unless a figure is given. No real node was run. No limit, rate or seed of a campaign on real nodes changed, and no test was disabled.
 
 ## Restored
@@ -16,7 +16,8 @@ Verdicts are by reading, unless a figure is given. No real node was run. No limi
 | Check | What it no longer covers |
 |---|---|
 | `CatchUpRoundsTest`, deleted | A follower's own pause in copying, which is gone. Senders pace the copies, and `CatchUpQueueTest` is unchanged. A running follower that is too weak to gain has no test |
-| `HandoverThrottleTest` | That a returning node begins with one journal, and gets them slowly while it commits late. Both rules are gone, and these cases only restated them. It still demands that a node leads nothing while it copies, and two journals a second at most |
+| `RefusedWriteOrderTest`'s cases of held retries, all newer than 0.4.0 | A batch that Java can't send within 1.5 s no longer keeps its place, since waiting on failed writes. One case is now expected to fail, and that of a pausing batch is gone. Two others demand more: no retry, and the order after a silence |
+| `MinoritySplitTest.aLeaderWhoseFollowersFellSilentFirst…` | It came and went with standing down sooner |
 | `BrokerAliasesTest.aProducerThatCannotReach…` | It is now expected to fail, with its body unchanged, since the guess that passed it lost messages. That is a known issue, and a new case demands the steady answer |
 | `PrefixClaimTest.aNodeWithAnotherPeriod…` | A warning that no release had, and that kept a rolling restart from passing. It still demands that the node uploads |
 | `TieringAfterALossTest` | Unchanged since the last review, which has its verdict |
@@ -26,6 +27,7 @@ Verdicts are by reading, unless a figure is given. No real node was run. No limi
 | Check | Why |
 |---|---|
 | `SendBudgetTest`, now `PacerTest` | Every case and limit stays, but for one that rose from 0.6 to 0.72. The model's links are the same. The pacer now sends its own probes |
+| `HandoverThrottleTest` | Two cases went with their rules, and came back with them. It is as in 0.4.0 |
 | `BackgroundBudgetTest` | One case counts ticks of the warning that background work heeds, in place of the metric, against the same 20 s. Another demands the floor in place of the flag |
 | `PeakFaultsTest`, `ModelTraffic` | No limit, seed or load changed. The model times a dropped follower at 1 s, as `FollowerLatencyProbe` does. But it does so from the first second of the trouble, and its use of CPU is a formula. `SoundNodesTest` has the real leaders |
 | `WindowSizeTest`, `InFlightWindowTest`, `StarvationMeterTest`, `BusyDiskTest` | The old cases have the same inputs and limits |
@@ -49,7 +51,7 @@ The rest follow new signatures, move code that they share, or add cases.
 | Do followers of 0.4.0 differ? | No. `JournalFollower` is unchanged since then |
 | Does it hide a lost message? | No, but it [multiplied what was sent again](../bugs/reads/fetches-waited-behind-hot-entries.md). The fix is the leader's, so it holds beside 0.4.0 too |
 
-Standing down sooner (`LeadershipCheck`) only adds refusals, and they end as before, when the followers answer or a controller is heard.
+Standing down sooner (`LeadershipCheck`) only added refusals, so it could give no wrong answer. It has since been undone, because a leader that has just been cut off must call itself unavailable.
 
 ## What is new on the wire and on disk
 
