@@ -13,5 +13,5 @@ reading an hour's messages would take longer than copying them. One for a disk t
 **Tests.** `EvictionTest.anObjectWithOneDamagedByte…` is back, and failed without the fix. The simulator's schedules flip a bit after the proof again. They flip it back if the journal then starts a rebuild.
 `ProofTest.theNextLeaderEvictsProvenObjects…` now has a rebuild, with the same limit on the bytes read.
 
-**Cost.** Each byte is downloaded twice instead of once. By [the earlier measurement](../../decisions/the-buckets-last-costs.md) of a checked GET, that is 0.6 µs a KB on the leader, or about 3% of a node's CPU for each message. It wasn't measured again under the standard workload.
+**Cost.** Each byte is downloaded twice instead of once. By [the earlier measurement](../../decisions/the-buckets-last-costs.md) of a checked GET, that is 0.6 µs a KB on the leader, or about 3% of a node's CPU for each message. Under the standard workload [it is 6%](../../experiments/the-runs-of-0.5.0.md).
 The bill for 30 nodes gains about $60 a month in GETs, since the read before an eviction takes one for each 8 MiB.
