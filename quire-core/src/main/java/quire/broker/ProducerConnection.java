@@ -3,7 +3,6 @@ package quire.broker;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import quire.model.RetryStyle;
 import quire.model.entry.BatchBytes;
 
@@ -12,8 +11,7 @@ import quire.model.entry.BatchBytes;
  *
  * <p>When a batch is refused, later ones may be on their way, and nothing in them says whether they were sent before or
  * after the client read the refusal. So the partition takes only that same batch again. If any other comes first, the
- * connection {@linkplain #mustClose must close}: on its next one, the client begins with its oldest message. A client that
- * doesn't is given a {@link RetryOrder} instead.
+ * connection {@linkplain #mustClose must close}: on its next one, the client begins with its oldest message.
  */
 public final class ProducerConnection {
     static final int MAX_REFUSED = 1024;
@@ -27,7 +25,6 @@ public final class ProducerConnection {
     /** By partition, the fingerprint of the batch that its client owes. For the engine's thread only. */
     private final Map<Long, Long> refused = new HashMap<>(0);
 
-    private volatile @Nullable RetryOrder retryOrder;
     private volatile boolean keepsOrder;
     private volatile boolean mustClose;
 
@@ -52,16 +49,6 @@ public final class ProducerConnection {
         keepsOrder = true;
     }
 
-    /** From the first call on, that takes the place of closing. The caller must pass it each refusal. For the front end's thread. */
-    public RetryOrder retryOrder() {
-        RetryOrder order = retryOrder;
-        if (order == null) {
-            order = new RetryOrder();
-            retryOrder = order;
-        }
-        return order;
-    }
-
     /** The front end starts no more of its requests, and closes it once the rest are answered. */
     public boolean mustClose() {
         return mustClose;
@@ -77,9 +64,7 @@ public final class ProducerConnection {
         if (batch.producerId() >= 0) {
             return;
         }
-        if (retryOrder instanceof RetryOrder order) {
-            order.onRefused(partitionId, style.fingerprintOf(batch));
-        } else if (refused.size() < MAX_REFUSED || refused.containsKey(partitionId)) {
+        if (refused.size() < MAX_REFUSED || refused.containsKey(partitionId)) {
             refused.merge(partitionId, style.fingerprintOf(batch), (was, now) -> was.equals(now) ? was : SEVERAL);
         } else if (keepsOrder) {
             mustClose = true;
@@ -88,9 +73,6 @@ public final class ProducerConnection {
 
     /** To be asked last, of a batch that will be appended if this allows it. */
     public boolean admits(long partitionId, BatchBytes batch, RetryStyle style) {
-        if (retryOrder instanceof RetryOrder order && batch.producerId() < 0) {
-            return !isOver() && order.admits(partitionId, style.fingerprintOf(batch), keepsOrder);
-        }
         if (!refused.isEmpty()
                 && batch.producerId() < 0
                 && refused.remove(partitionId) instanceof Long owed

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.AppendResult;
-import quire.broker.ProducerConnection;
 import quire.broker.RetryContext;
 import quire.kafka.cluster.PartitionLocator;
 import quire.kafka.net.InFlightRequest;
@@ -100,19 +99,7 @@ final class ConnectionWrites implements UnsequencedWrites {
         if (overlaps.getAsBoolean() || !write.wantsAnswer()) {
             haveNextLeaderWait(request, topic.number());
         }
-        ForwardedWrites.Write batch = write.forForwarding(topic);
-        WriteForwarder next = forwarder(request);
-        if (write.client().retriesSameBatch() && retry.answeredOn() instanceof ProducerConnection connection) {
-            new EarlyWrite(
-                            connection.retryOrder(),
-                            topic.partitionId(batch.partition()),
-                            request.loop(),
-                            answer -> next.produce(topic, batch, retry, answer),
-                            done)
-                    .start();
-        } else {
-            next.produce(topic, batch, retry, done);
-        }
+        forwarder(request).produce(topic, write.forForwarding(topic), retry, done);
     }
 
     private WriteForwarder forwarder(InFlightRequest request) {

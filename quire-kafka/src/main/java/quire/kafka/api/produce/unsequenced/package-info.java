@@ -6,7 +6,6 @@
  *   <li>Forwarding: an old leader takes Java's, kafkajs's and {@code acks=0} batches to the new one ({@code WriteForwarder}), which
  *       holds their client's later ones back meanwhile ({@code ForwarderWaits}).
  *   <li>The {@code RetryGate}: a new leader refuses librdkafka's batches until it has gone back to those that the old one refused.
- *   <li>{@code EarlyWrite}: Java's retries, which come in reverse, wait for the batches that were refused before them.
  *   <li>{@code Advances}: a write is let in ahead of its tenant's debt before its client would time out.
  * </ul>
  *
