@@ -112,7 +112,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Replication and health
 
 - [a-gentle-return](decisions/a-gentle-return.md): what a bad second consists of, a floor that outruns all of a node's journals, and which loops stay
-- [a-stop-in-turns](decisions/a-stop-in-turns.md): a stopping node's tenants all logged in at once; spreading its journals over 2 s gave locked jobs away, and was undone
+- [a-stop-in-turns](decisions/a-stop-in-turns.md): a stopping node's tenants all logged in at once; spreading its journals over 2 s gave locked jobs away, was undone, and is back with a time that follows its connections
 - [one-budget-for-background-work](decisions/one-budget-for-background-work.md): catching up, backlogs and uploads give way to one fixed aim, and each has a floor
 
 ### Restarts
@@ -183,6 +183,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [controller-vote-gate](decisions/controller-vote-gate.md): a controller may not trust its own disk
 - [floors-go-to-replicas](decisions/floors-go-to-replicas.md): Why nodes' copies of the metadata may differ in their floors, and how the catalog left the controller's thread
 - [metadata-that-goes-back](decisions/metadata-that-goes-back.md): noticing it, and never using an id twice even when nobody does
+- [no-sound-node-is-cut](decisions/no-sound-node-is-cut.md): half a node's CPU costs 10 to 19 bad seconds of 60 instead of 54; what each of the balancer's loops gains
 - [one-capacity-for-each-node](decisions/one-capacity-for-each-node.md): a late node's share is halved and given back by trial, in place of steps that lasted twenty minutes
 - [one-judgement-of-health](decisions/one-judgement-of-health.md): nodes measure, one table compares them, and the verdict is in the node's row
 - [reusing-a-topic-name](decisions/reusing-a-topic-name.md): when a deleted topic's name may be given out again
@@ -203,6 +204,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 - [a-loop-for-hot-links](decisions/a-loop-for-hot-links.md): hot connections leave the engine's thread when it is full; hot entries gather when CPU is short
 - [a-run-of-tls-records-at-once](decisions/a-run-of-tls-records-at-once.md): after a login, records are decrypted where they were read and encrypted from where they lie
+- [a-simpler-pacer](decisions/a-simpler-pacer.md): what each of the links' loops gains, why a window of bytes in flight lost, and a pacer with half the constants
 - [a-starved-engine-goes-first](decisions/a-starved-engine-goes-first.md): slow acknowledgements, not late moves, stalled the campaign with a bucket
 - [a-thread-for-every-loop](decisions/a-thread-for-every-loop.md): rounds and guest loops are gone; hot loops also encode; crowded nodes take a fixed rest
 - [a-window-that-sizes-itself](decisions/a-window-that-sizes-itself.md): how much one tenant may have uncommitted
@@ -215,6 +217,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [holding-hot-tenants-back](decisions/holding-hot-tenants-back.md): one window size follows the fixed aim; in a surge quiet writes wait for a core, so only a window of a batch or two helps
 - [less-inlining](decisions/less-inlining.md): so that a new node spends its CPU on clients, not on compiling
 - [one-engine-thread](decisions/one-engine-thread.md): one thread for all of a node's journals
+- [one-meaning-of-late](decisions/one-meaning-of-late.md): tenants give way only to most commits, a delay that isn't theirs is set aside, and each loop was switched off by itself
 - [pacing-bulk-bytes](decisions/pacing-bulk-bytes.md): keeping hot journals out of the queue on a full link
 - [resting-when-the-cores-are-full](decisions/resting-when-the-cores-are-full.md): a node's loops rest for up to 1 ms once it uses over 60% of its cores; no fixed rest suits both loads
 - [shortening-the-tail](decisions/shortening-the-tail.md): long turns were traced to checkpoints, shedding and the kernel's scheduler; each is now spread out or asked to wait
@@ -261,8 +264,10 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [stalls-of-cold-starved-nodes](experiments/stalls-of-cold-starved-nodes.md): the fixes since 9ae158a8 left the margin of the straggler's campaign as it was, and it is thin
 - [the-last-runs-of-0.4.0](experiments/the-last-runs-of-0.4.0.md): every run behind the release's results: rivals, thirty nodes, faults at peak and the sustained rate
 - [the-release-beside-its-rivals](experiments/the-release-beside-its-rivals.md): every run behind the README's table, and the distance from the first working version
+- [the-runs-of-0.5.0](experiments/the-runs-of-0.5.0.md): what its fixes cost, flat throughput in three pairs, and every run behind its results
 - [the-sustained-rate-with-everything-on](experiments/the-sustained-rate-with-everything-on.md): 0.3.0 sustains about 35,000 messages a second on a node of four cores, the new data path 148,000, and a later build 173,000
 - [the-whole-service-on-thirty-machines](experiments/the-whole-service-on-thirty-machines.md): the target rate with TLS, logins and every tenant on its own connections, beside the relay
+- [thirty-machines-through-a-roll-and-a-lost-zone](experiments/thirty-machines-through-a-roll-and-a-lost-zone.md): the whole service with a group for each tenant, calm and through faults, after load control was reworked
 - [thirty-machines](experiments/thirty-machines.md): the target rate on separate machines, and what stops it
 - [what-a-bucket-costs](experiments/what-a-bucket-costs.md): CPU, quiet delays and the ceiling with and without a bucket, and two ways of giving uploads less of the cores
 - [what-parsing-and-names-cost](experiments/what-parsing-and-names-cost.md): direct codecs weren't built; short names take far under 3% of the CPU
@@ -270,6 +275,8 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [what-the-fixes-since-0.2.0-cost](experiments/what-the-fixes-since-0.2.0-cost.md): about the same CPU without a bucket, but 8 to 52% more on new nodes that share their cores
 - [what-the-seams-cost](experiments/what-the-seams-cost.md): about 1% of the CPU for each message
 - [where-a-full-nodes-time-goes](experiments/where-a-full-nodes-time-goes.md): four cores with everything on: each thread beside its floor, and why the client loops can't be made much cheaper
+- [where-a-stock-clients-wait-goes](experiments/where-a-stock-clients-wait-goes.md): a Java client's wait for a new leader is mostly its login, behind hundreds of others, and then its own naps of 100 ms
+- [where-the-time-goes-in-a-backlog](experiments/where-the-time-goes-in-a-backlog.md): three nodes that are 20 s behind are bound by CPU, quiet writes wait mostly in the client loops, and uploads take the rest
 - [where-the-time-goes-on-separate-machines](experiments/where-the-time-goes-on-separate-machines.md): six and thirty nodes at their true share, before and after the new data path, beside the relay
 
 ### Other entries
@@ -283,6 +290,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 ### Reviews and checks
 
 - [checking-replaced-tests](experiments/checking-replaced-tests.md): which rewritten tests had become looser, what was restored, and two failures explained
+- [counting-load-controls-constants](experiments/counting-load-controls-constants.md): from 204 named constants to 179, and from 92 times to 79, by one script
 - [earlier-bugs-through-sqs](experiments/earlier-bugs-through-sqs.md): 204 fixed bugs were tried on the newer ways in, and 21 showed a fault there
 - [failures-without-a-proven-cause](experiments/failures-without-a-proven-cause.md): what can still be said of twelve old ones
 - [faults-that-were-missing](experiments/faults-that-were-missing.md): why `bin/faults` missed six bugs, and what it has gained
@@ -303,6 +311,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [review-of-tests-changed-since-0.3.0](experiments/review-of-tests-changed-since-0.3.0.md): which checks became weaker after the release, and whether the two replaced fault cases are as strict
 - [review-of-tests-changed-since-0.4.0](experiments/review-of-tests-changed-since-0.4.0.md): two checks were tightened, three planted bugs remade, and five of Quire's defects filed as its own
 - [review-of-tests-changed-since-9ae158a8](experiments/review-of-tests-changed-since-9ae158a8.md): which checks became weaker, and what 0.2.0 could misread
+- [review-of-tests-changed-with-load-control](experiments/review-of-tests-changed-with-load-control.md): a deleted test restored with its rule, a simulated stop that no longer restarted, and entries that were sent fifteen times
 - [review-of-tests-changed-with-overload-and-returns](experiments/review-of-tests-changed-with-overload-and-returns.md): 757674b8 to 814cf475, by somebody who wrote none of them: two cases of the window lost their cold start, and a recorder's limit grew more than it had to
 - [review-of-tests-changed-with-the-new-data-path](experiments/review-of-tests-changed-with-the-new-data-path.md): 95fbbe20 to c8e3a86f, by somebody who wrote none of them: two limits had been raised without a reason
 - [review-of-the-last-tests-changed-before-0.3.0](experiments/review-of-the-last-tests-changed-before-0.3.0.md): which checks became weaker in the last 151 commits of the release
@@ -406,6 +415,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 
 ### Consumer groups and queues
 
+- [a-buffered-job-started-after-its-lock](bugs/queues/a-buffered-job-started-after-its-lock.md): Java's client can hold one message more than it was asked for
 - [a-clean-stop-cut-sqs-requests](bugs/queues/a-clean-stop-cut-sqs-requests.md): after 300 ms, which left messages hidden that nobody had got
 - [a-command-outlived-its-lock](bugs/queues/a-command-outlived-its-lock.md): after a restart or a signal, one job ran on two workers at once
 - [a-confirmed-purge-ran-again](bugs/queues/a-confirmed-purge-ran-again.md): a try that a link had held up arrived after the SDK's retry; changes now need the leader's permit
@@ -437,6 +447,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-refused-worker-hid-an-sqs-queue](bugs/queues/a-refused-worker-hid-an-sqs-queue.md): the group was saved before its queue's leader refused it
 - [a-reservation-outlived-its-group](bugs/queues/a-reservation-outlived-its-group.md): two races between a group's deletion and an added partition's roster
 - [a-restart-renewed-visibility-timeouts](bugs/queues/a-restart-renewed-visibility-timeouts.md): an idle journal's time went back to the receive, even after the timeout had ended
+- [a-shortened-lock-ran-a-job-twice](bugs/queues/a-shortened-lock-ran-a-job-twice.md): the worker went on believing in the lock's first length
 - [a-slow-stop-gave-jobs-away](bugs/queues/a-slow-stop-gave-jobs-away.md): locks were saved at the end of a handover, which a stop didn't wait for; a later renewal wasn't saved
 - [a-stale-assignment-stops-an-upgrade](bugs/groups/a-stale-assignment-stops-an-upgrade.md): the library's assignor failed on a partition that doesn't exist
 - [a-throttled-sqs-connection-was-never-read-again](bugs/queues/a-throttled-sqs-connection-was-never-read-again.md): reading was paused while a send waited for a debt, and its refusal didn't resume it
@@ -444,6 +455,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [aborted-job-was-cleaned-away-uncounted](bugs/queues/aborted-job-was-cleaned-away-uncounted.md): They count as expired in a `read_uncommitted` queue
 - [acceptance-failed-yet-took-effect](bugs/queues/acceptance-failed-yet-took-effect.md): A repeat is confirmed, or is told that the outcome is unknown
 - [an-abandoned-purge-took-later-messages](bugs/queues/an-abandoned-purge-took-later-messages.md): SQS and the console lacked the guard against late requests
+- [an-idle-worker-spent-deliveries-on-renewals](bugs/queues/an-idle-worker-spent-deliveries-on-renewals.md): a fetch's age is now bounded by the client's own measurement, and not by a renewal
 - [an-offset-expires-under-an-open-transaction](bugs/groups/an-offset-expires-under-an-open-transaction.md): after the abort, the group had no offset
 - [an-operator-widened-a-tenants-pattern](bugs/security/an-operator-widened-a-tenants-pattern.md): members with the same pattern share one result, which could have an operator's rights
 - [an-sqs-send-was-stored-three-times](bugs/queues/an-sqs-send-was-stored-three-times.md): a move, a slow link or a failover made twins, which then jammed clients' deletions
@@ -499,6 +511,8 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [sqs-hid-messages-that-nobody-got](bugs/queues/sqs-hid-messages-that-nobody-got.md): replies that a full link dropped left a quarter of large messages hidden, or dead
 - [sqs-reads-were-charged-many-times](bugs/queues/sqs-reads-were-charged-many-times.md): a job cost its whole batch, and a moved queue spent its quota on reading ahead
 - [sqs-receives-failed-behind-an-aborted-transaction](bugs/queues/sqs-receives-failed-behind-an-aborted-transaction.md): a round passed over only as many aborted records as were asked for
+- [steady-sqs-readers-were-cut-off](bugs/queues/steady-sqs-readers-were-cut-off.md): a slow reader is hurried only for other tenants' sake, and an unsent reply gives its messages back
+- [the-http-api-did-not-say-whether-a-queue-was-counted](bugs/queues/the-http-api-did-not-say-whether-a-queue-was-counted.md): its reference named a field that only the command had
 - [throttled-deletions-killed-finished-jobs](bugs/queues/throttled-deletions-killed-finished-jobs.md): an SQS deletion waited for the quota like a receive
 
 ### Fetches and metadata
@@ -536,6 +550,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [describing-all-topics-hangs](bugs/reads/describing-all-topics-hangs.md): Describing 150,000 topics never returned
 - [errors-for-delays-restart-kafkajs](bugs/reads/errors-for-delays-restart-kafkajs.md): five retriable errors restart its consumer, so it is now told nothing while records wait for memory or the bucket
 - [existing-topics-called-absent](bugs/reads/existing-topics-called-absent.md): a coordinator that was a moment behind refused a consumer for good
+- [fetches-waited-behind-hot-entries](bugs/reads/fetches-waited-behind-hot-entries.md): a consumer that was behind got one reply for each round trip through the hot link's queue
 - [librdkafka-keeps-a-dead-leader-for-look-ups](bugs/reads/librdkafka-keeps-a-dead-leader-for-look-ups.md): a consumer's look-ups failed for minutes without asking any node; the client's defect
 - [moves-starve-a-listing-of-sizes](bugs/reads/moves-starve-a-listing-of-sizes.md): DescribeLogDirs began again after each wait, and met new arrivals
 - [no-such-topic-while-it-is-served](bugs/reads/no-such-topic-while-it-is-served.md): a repeated deletion didn't wait for the leaders
@@ -556,8 +571,9 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-debt-hid-a-hang-up](bugs/producers/a-debt-hid-a-hang-up.md): writes were stored from connections that their clients had closed, and a stop left others unread
 - [a-debt-outlasts-a-short-timeout](bugs/producers/a-debt-outlasts-a-short-timeout.md): requests lay unread until the client gave them up, and were reordered, repeated or lost
 - [a-duplicate-that-outwaited-a-restart](bugs/producers/a-duplicate-that-outwaited-a-restart.md): a refused process took the id of a node that was slow to restart
-- [a-full-disk-reverses-javas-retries](bugs/producers/a-full-disk-reverses-javas-retries.md): without idempotence, and with no change of leader; one fix was tried, and wasn't enough
+- [a-full-disk-reverses-javas-retries](bugs/producers/a-full-disk-reverses-javas-retries.md): without idempotence; two designs that put them back in order were tried, and left out
 - [a-hand-back-outruns-refusals](bugs/producers/a-hand-back-outruns-refusals.md): the new leader now asks the old one whether it has answered librdkafka
+- [a-held-write-was-overtaken](bugs/producers/a-held-write-was-overtaken.md): a rolling restart reordered Java without idempotence, since a former leader waited for its own forwarders and left that request out of its backlog
 - [a-late-end-tears-the-next-transaction](bugs/producers/a-late-end-tears-the-next-transaction.md): its connection's age gives it away, and some late writes too
 - [a-live-producer-forgotten](bugs/producers/a-live-producer-forgotten.md): churn, neighbours or a move turned a retry into a duplicate
 - [a-lowered-size-limit](bugs/producers/a-lowered-size-limit.md): a trim by the old `retention.bytes` hid a lower one
@@ -698,6 +714,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [followers-that-answer-but-get-nothing](bugs/replication/followers-that-answer-but-get-nothing.md): answers to small questions hid that no entry got through
 - [hints-slow-a-starved-new-node](bugs/replication/hints-slow-a-starved-new-node.md): a campaign that cuts the controller's peer port went from about 7.5 s to about 10; it now takes 5
 - [idle-disks-made-slow-ones-look-stalled](bugs/replication/idle-disks-made-slow-ones-look-stalled.md): a flush is now compared only with disks that were in use meanwhile
+- [innocent-tenants-were-held-back](bugs/replication/innocent-tenants-were-held-back.md): a window that had closed in vain stayed at a quarter, and a slow tenth of commits passed for an overload
 - [lossy-links-hold-writes-up](bugs/replication/lossy-links-hold-writes-up.md): a leader whose links lose packets looks merely busy, and librdkafka queues behind it
 - [queries-in-step-keep-to-one-replica](bugs/replication/queries-in-step-keep-to-one-replica.md): a leader that lost large packets never found that out
 - [replacing-a-frozen-node](bugs/replication/replacing-a-frozen-node.md): a node that replaced a frozen one never joined its hot journals
@@ -705,6 +722,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [stuck-but-ready](bugs/replication/stuck-but-ready.md): a node whose event loops or coordinator were frozen said that it was ready
 - [two-copies-in-one-zone](bugs/replication/two-copies-in-one-zone.md): Two copies in one zone
 - [two-cut-links-stop-a-journal](bugs/replication/two-cut-links-stop-a-journal.md): the controller fences one of the only two replicas that can work together
+- [two-waits-before-standing-down](bugs/replication/two-waits-before-standing-down.md): Java's producer kept retrying at a deposed leader for 2.3 s after each loss of the controller; the fix was undone
 - [unequal-heaps](bugs/replication/unequal-heaps.md): a leader with a large heap filled its followers' small ones with producers
 - [uploads-starve-the-engine](bugs/replication/uploads-starve-the-engine.md): slow acknowledgements, not late moves, failed the campaign with a bucket
 
@@ -763,6 +781,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-backup-came-before-the-mark](bugs/bucket/a-backup-came-before-the-mark.md): a finalised cluster's catalog is saved only once the bucket lists its mark
 - [a-bad-read-hid-a-sound-object-from-a-new-map](bugs/bucket/a-bad-read-hid-a-sound-object-from-a-new-map.md): the map took a rejected upload unread, since its replacement's directory had come back garbled
 - [a-bad-sector-at-start](bugs/storage/a-bad-sector-at-start.md): one unreadable sector kept a node from ever starting
+- [a-busy-node-blames-its-disk](bugs/storage/a-busy-node-blames-its-disk.md): the storage thread's wait for a core passed for a hung disk
 - [a-busy-table-stops-its-journals-backups](bugs/bucket/a-busy-table-stops-its-journals-backups.md): a late partition now stays as the previous backup has it
 - [a-cap-on-retention-deletes-last-values](bugs/storage/a-cap-on-retention-deletes-last-values.md): the full-disk runbook's cap emptied Kafka Connect's tables
 - [a-crowded-partition-spares-nothing](bugs/storage/a-crowded-partition-spares-nothing.md): at 32 pieces, a cleaning took messages that were seconds old
@@ -773,6 +792,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-full-laggard-stops-consumers](bugs/storage/a-full-laggard-stops-consumers.md): it can't catch up, so nobody confirms the leader once the third is down
 - [a-full-node-died-at-each-start](bugs/storage/a-full-node-died-at-each-start.md): it held its states twice, at a checkpoint, after a restart and while catching up
 - [a-group-waits-for-the-bucket](bugs/bucket/a-group-waits-for-the-bucket.md): the end of an epoch is looked for on the disk first
+- [a-grown-topic-had-its-restore-refused](bugs/bucket/a-grown-topic-had-its-restore-refused.md): partitions that were never compared counted as unexplained
 - [a-laggard-reported-a-loss](bugs/bucket/a-laggard-reported-a-loss.md): it had evicted ahead of its own map, and took that for a hole
 - [a-large-batch-ends-recovery](bugs/storage/a-large-batch-ends-recovery.md): the log's scanner took a sound batch for damage, at a restart, in the scrub and in a rebuild of the index
 - [a-large-catalog-cannot-be-restored](bugs/bucket/a-large-catalog-cannot-be-restored.md): the restore's commands were four times the size that a node sends
@@ -782,15 +802,18 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-late-trim-spared-the-next-copy](bugs/storage/a-late-trim-spared-the-next-copy.md): a trim of a replaced copy counted as the new copy's
 - [a-leap-of-the-monotonic-clock](bugs/storage/a-leap-of-the-monotonic-clock.md): it expired young messages, and so did a clock that ran fast
 - [a-lost-copy-goes-unnoticed](bugs/bucket/a-lost-copy-goes-unnoticed.md): copies were used again unchecked
+- [a-lost-node-ended-all-eviction](bugs/bucket/a-lost-node-ended-all-eviction.md): a replica that is down no longer has to show that it has the bucket
 - [a-new-map-took-an-abandoned-historys-messages](bugs/bucket/a-new-map-took-an-abandoned-historys-messages.md): after going back to copied folders, a merged object stood in for offsets that were written again
-- [a-node-exits-when-it-cannot-open-a-file](bugs/storage/a-node-exits-when-it-cannot-open-a-file.md): open: a shortage of the machine's file handles stops the store
+- [a-node-exits-when-it-cannot-open-a-file](bugs/storage/a-node-exits-when-it-cannot-open-a-file.md): a shortage of file handles stopped the store, which now waits for one
 - [a-node-exits-when-its-read-error-passes](bugs/storage/a-node-exits-when-its-read-error-passes.md): it stayed down unless something started it again; it now restarts in its own process
 - [a-node-without-a-bucket-passed-for-healthy](bugs/bucket/a-node-without-a-bucket-passed-for-healthy.md): it warns, is demoted, fails its reads, and nothing is evicted or freed on its account
+- [a-partition-came-and-went-between-backups](bugs/bucket/a-partition-came-and-went-between-backups.md): each journal now keeps a list of the pieces that it has dropped, and its backups carry it
 - [a-pass-ends-within-an-indivisible-batch](bugs/storage/a-pass-ends-within-an-indivisible-batch.md): The pass takes that batch whole, and leaves its remaining keys to the next
 - [a-rebuild-gave-up-on-an-eviction-that-was-nearly-done](bugs/bucket/a-rebuild-gave-up-on-an-eviction-that-was-nearly-done.md): an empty replica waits on while its leader halves what is left
 - [a-rebuilt-map-took-a-rejected-rewrite](bugs/bucket/a-rebuilt-map-took-a-rejected-rewrite.md): an extent must now be read whole before it displaces another copy
 - [a-repair-after-a-deletion](bugs/storage/a-repair-after-a-deletion.md): a repair that raced a topic's deletion kept its messages
 - [a-replaced-copy-passed-for-saved](bugs/bucket/a-replaced-copy-passed-for-saved.md): a moved piece entered a backup while the cleaned copy that it lists was in none
+- [a-restart-made-sound-backups-late](bugs/bucket/a-restart-made-sound-backups-late.md): a backup that was nearly two periods behind was followed by a whole period's pause
 - [a-restore-leaves-journals-empty](bugs/bucket/a-restore-leaves-journals-empty.md): no manifest was taken for an empty journal
 - [a-restore-loaded-forgotten-journals](bugs/bucket/a-restore-loaded-forgotten-journals.md): after lost metadata, stale folders passed for young journals
 - [a-restore-lost-a-moved-table-to-one-damaged-backup](bugs/bucket/a-restore-lost-a-moved-table-to-one-damaged-backup.md): it fell back on an earlier manifest, which lacked the cleaned copy that another journal's counted on
@@ -804,6 +827,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-second-flush-proves-nothing](bugs/storage/a-second-flush-proves-nothing.md): The controller's log believed a second flush after a failed one
 - [a-second-key-on-half-the-nodes](bugs/bucket/a-second-key-on-half-the-nodes.md): a tie warns on both sides
 - [a-segment-rewritten-during-a-checkpoint](bugs/storage/a-segment-rewritten-during-a-checkpoint.md): the checkpoint named neither the segment nor its copy
+- [a-short-lived-topic-had-its-restore-refused](bugs/bucket/a-short-lived-topic-had-its-restore-refused.md): its expiry passed for a deletion, since no backup has its messages
 - [a-short-tail-waited-for-a-reserve-piece](bugs/storage/a-short-tail-waited-for-a-reserve-piece.md): 75 bytes kept a node with a full disk out, beside a piece that was kept for checkpoints
 - [a-spared-value-and-its-tombstone-go-together](bugs/storage/a-spared-value-and-its-tombstone-go-together.md): a consumer that had read the value never saw its deletion
 - [a-table-is-cleaned-a-stretch-at-a-time](bugs/storage/a-table-is-cleaned-a-stretch-at-a-time.md): a pass needed room for all that was left of the last copy; now a swap can keep copies
@@ -818,6 +842,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [an-abandoned-historys-backups-stayed-the-newest](bugs/bucket/an-abandoned-historys-backups-stayed-the-newest.md): after going back to copied folders, new backups sorted below the old ones, or used their copies
 - [an-earlier-restore-misses-a-moved-copy](bugs/bucket/an-earlier-restore-misses-a-moved-copy.md): wrong clocks chose a backup with the partition's new piece, and one from before the copy that it lists
 - [an-early-pass-relied-on-another-journal](bugs/storage/an-early-pass-relied-on-another-journal.md): an accepted loss could leave keys with no value; and a first cleaning was given up again and again
+- [an-empty-partitions-move-had-a-restore-refused](bugs/bucket/an-empty-partitions-move-had-a-restore-refused.md): nothing showed that its piece had taken no message before it was dropped
 - [an-expiry-was-blamed-on-an-unwritten-partition](bugs/bucket/an-expiry-was-blamed-on-an-unwritten-partition.md): a dropped piece that the backups show no longer counts against unwritten partitions
 - [an-outage-filled-the-window-for-pieces](bugs/bucket/an-outage-filled-the-window-for-pieces.md): reads that waited for the bucket kept every place in their tenant's window
 - [an-overdue-pass-waited-for-the-next-period](bugs/bucket/an-overdue-pass-waited-for-the-next-period.md): a new leader begins it at once
@@ -830,6 +855,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [deleted-messages-stay-in-the-bucket](bugs/bucket/deleted-messages-stay-in-the-bucket.md): the objects of a lost epoch were never swept
 - [descriptors-of-tables](bugs/storage/descriptors-of-tables.md): a descriptor leaked for each data file
 - [disks-filled-between-ticks](bugs/storage/disks-filled-between-ticks.md): the first write that finds them full now looks for room itself
+- [eviction-fell-behind-uploads](bugs/bucket/eviction-fell-behind-uploads.md): its second read had two connections, where uploads have up to sixteen
 - [files-found-at-start](bugs/storage/files-found-at-start.md): two restored disks and a power cut lost messages
 - [full-disks-leave-damage-unmended](bugs/storage/full-disks-leave-damage-unmended.md): a repair waits for room, and consumers for the repair
 - [full-for-its-own-copies](bugs/storage/full-for-its-own-copies.md): a rewrite on a nearly full disk had quiet tenants refused, sometimes for good
@@ -867,6 +893,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [two-savers-of-the-catalog-share-a-name](bugs/bucket/two-savers-of-the-catalog-share-a-name.md): two nodes saved it in the same millisecond
 - [two-tables-took-turns-at-being-late](bugs/bucket/two-tables-took-turns-at-being-late.md): a journal's backups failed for as long as both were written and cleaned; both now wait for a whole backup
 - [unscrubbed-checkpoints](bugs/storage/unscrubbed-checkpoints.md): silent damage cost a node its whole store at the next restart
+- [verify-named-sound-offsets-as-lost](bugs/bucket/verify-named-sound-offsets-as-lost.md): a lost map was blamed for what is still on the disks
 - [versions-stay-behind-delete-markers](bugs/bucket/versions-stay-behind-delete-markers.md): erasure asks the bucket about versions, and sweeps hidden keys
 - [written-partitions-exhaust-the-heap](bugs/storage/written-partitions-exhaust-the-heap.md): nothing was refused for the nodes' memory
 
@@ -885,12 +912,14 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [a-blank-node-answers-for-any-cluster](bugs/controller/a-blank-node-answers-for-any-cluster.md): and its empty usage was taken for the lost node's
 - [a-blank-node-joins-whoever-dials](bugs/controller/a-blank-node-joins-whoever-dials.md): an empty node at another cluster's old address joined that one
 - [a-catalog-too-large-to-send](bugs/controller/a-catalog-too-large-to-send.md): a new node gathers it in parts
+- [a-changing-catalog-never-arrived](bugs/controller/a-changing-catalog-never-arrived.md): each part came from a newer image; parts now double while the catalog changes
 - [a-controller-out-of-reach](bugs/controller/a-controller-out-of-reach.md): a controller that kept its quorum but lost its other links fenced everybody
 - [a-drained-node-that-came-back](bugs/controller/a-drained-node-that-came-back.md): a pause undid a finished decommission
 - [a-first-election-ignores-a-slow-disk](bugs/controller/a-first-election-ignores-a-slow-disk.md): a candidate timed only its earlier appends, so it gave up its first election
 - [a-full-disk-empties-the-term-file](bugs/controller/a-full-disk-empties-the-term-file.md): after an election on full disks, the controllers wait for an operator
 - [a-full-link-excused-a-slow-disk](bugs/controller/a-full-link-excused-a-slow-disk.md): links filled behind the disk, and each such second put off the demotion
 - [a-live-quorum-yields-to-a-loss](bugs/controller/a-live-quorum-yields-to-a-loss.md): nodes join a later era only once their own controllers can be no quorum
+- [a-longer-path-cuts-a-sound-node](bugs/controller/a-longer-path-cuts-a-sound-node.md): a follower's delay was measured from the best that it had ever had
 - [a-move-with-a-lost-controller-disk](bugs/controller/a-move-with-a-lost-controller-disk.md): a moved cluster elected nobody if a controller that is no seed had an empty disk
 - [a-move-without-the-list-of-controllers](bugs/controller/a-move-without-the-list-of-controllers.md): seeds passed on only the controllers that a file of hints named
 - [a-moved-cluster-does-not-come-back](bugs/controller/a-moved-cluster-does-not-come-back.md): nodes and voters that were no seeds were sought only at their old addresses
@@ -909,8 +938,10 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [an-expired-controller-is-called-absent](bugs/controller/an-expired-controller-is-called-absent.md): it went on leading over its open links, where no command could reach it
 - [changed-list-of-controllers](bugs/controller/changed-list-of-controllers.md): a list with other ids was accepted, and later split the brain
 - [cold-start-after-a-clean-stop](bugs/controller/cold-start-after-a-clean-stop.md): After a clean stop of all nodes, no journal waits for one that stays down
+- [cuts-use-up-a-partitions-pieces](bugs/controller/cuts-use-up-a-partitions-pieces.md): with a long retention, a node that slowed often ended with half a share for a week
 - [drained-on-a-starting-nodes-word](bugs/controller/drained-on-a-starting-nodes-word.md): `decommission` said "holds nothing" of a node that held all its replicas
 - [empty-seeds-take-over-a-live-cluster](bugs/controller/empty-seeds-take-over-a-live-cluster.md): a zone returned empty, and the command that status offered emptied the other two
+- [one-slow-link-cuts-a-sound-node](bugs/controller/one-slow-link-cuts-a-sound-node.md): absence from any one in-sync set counted as the worst lateness
 - [power-cuts-under-the-controllers](bugs/controller/power-cuts-under-the-controllers.md): the names of the voters' files were never flushed
 - [ratis-closes-under-its-own-threads](bugs/controller/ratis-closes-under-its-own-threads.md): a commit or a step-down could go on after the voter had closed
 - [settings-filled-every-heap](bugs/controller/settings-filled-every-heap.md): the limit counted topics, and a catalog that was too full couldn't start
@@ -920,6 +951,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [stale-metadata-behind-a-one-way-cut](bugs/controller/stale-metadata-behind-a-one-way-cut.md): a node heard the controller but couldn't reach it
 - [stragglers-after-a-stall-are-fenced](bugs/controller/stragglers-after-a-stall-are-fenced.md): the patience for a stall of most nodes ended the moment that half had answered
 - [the-next-controller-fences-for-every-journal](bugs/controller/the-next-controller-fences-for-every-journal.md): `safe-to-stop` checked the leading controller's heirs only against its own journals
+- [the-planner-fed-a-node-that-held-writes-back](bugs/controller/the-planner-fed-a-node-that-held-writes-back.md): a leader that accepted little looked idle, and was given a fifth of all hot partitions
 
 ### Threads and CPU
 

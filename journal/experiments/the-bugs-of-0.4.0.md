@@ -20,20 +20,32 @@ Each fixed bug has a file of its own in `bugs/`. [The known issues](../../docs/r
 
 | independent tests of | bugs | of which new in the fixes | left |
 |---|--:|--:|---|
-| The core and its record, at 0.4.0 | 2 | | The exit for want of file handles |
+| The core and its record, at 0.4.0 | 2 | | A controller's exit for want of file handles |
 | SQS and the console, at 0.4.0 | 12 | | Three are whole only from cluster version 4 |
 | The operator's tools, at 0.4.0 | 5 | | Consumers that wait at deleted messages after a return to snapshots. Its fix lost data, and was undone |
 | The fixes to SQS and queues | 4 | 3 | |
 | The fixes to limits, access and links | 2 | 1 | |
 | The fixes to the bucket | 4 | 3 | |
 | The fixes to producers and locks | 2 | 1 | |
+| The mends of those, in the core and its record | 2 | 2 | |
+| The same, in SQS, queues and kafkajs | 4 | 3 | |
+| The same, in the bucket and upgrades | 7 | 4 | Abandoned messages that 0.4.0 stored |
+| The fixes of those thirteen, and of retries' order | 3 | 2 | A full disk reorders Java. Its fix was undone |
+| Load control and stops | 3 | 2 | Both new ones were in that fix of retries' order |
+| A review of changed tests | 3 | 3 | |
+| Thirty machines | 3 | 1 | Logins swamp a returning node |
 
-No independent test has tried the mending of those last twelve. Two of the eight new bugs lost data, and both came from a guess: that an absent object was one that a loss had deleted, and that a client which asks often can't reach its aliases.
+Two of the first eight new bugs lost data, and both came from a guess: that an absent object was one that a loss had deleted, and that a client which asks often can't reach its aliases.
 
 ## Leads
 
 - By reading: until an upgrade is finalised, a leader of 0.4.0 drops an added partition's count of expired jobs when a newer node starts its queue.
 - A move within one node changes an alias. An overlapping idempotent kafkajs then repeated 7,716 messages, and none on 0.4.0. It was seen once.
-- Some rates of SQS's receives were 25 to 40% below 0.4.0's, on a busy machine. No fix has been timed on an idle one.
+- With 200 prompt readers of 1 MB messages, 12 and 56 SQS receives got 503 after 8 to 18 s, and none on 0.4.0.
+- kafkajs's consumers read 4 to 19% again through moves, against 2 to 3% on 0.4.0.
+- Catching up on full links took 39 to 40 s in three runs, against 19 to 36 on 0.4.0.
+- A roll with flushes of 250 ms once gave a wait of 11.6 s, and 34 repeats without idempotence.
+- By reading, two changes of leader within one round of forwarding can reorder Java without idempotence.
+- Seed 77000038 fails as 41000795 does: a move home comes after the checker's silence has begun.
 - Seed 1128 once left a tombstone uncleaned, and passes since other changes shifted it. The cause wasn't found.
 - A full run of the tests at a load of over 200 failed six fault campaigns on their time limits, with over 80% of the time spent waiting for a core.

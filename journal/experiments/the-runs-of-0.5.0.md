@@ -20,6 +20,7 @@ Each series had a fresh, otherwise idle 32-core AMD EPYC virtual machine. Builds
 - **[The second read before an eviction](../bugs/bucket/sound-copies-were-evicted-for-a-damaged-object.md) costs 0.19 of a core,** which is 6% of a node and twice the estimate, and about 10 ms of the p99. The bucket's loop spends it on receiving, decrypting and two copies, so nothing cheap was found.
   Putting the first proof off until the eviction would hide that in this benchmark, whose messages are evicted after 5 s. With the default of an hour it would save nothing, so it wasn't done.
 - **SQS lost 13% singly and 10% in tens.** A profile of the queue's leader put 8% of its engine in `NodeServices.get`, which searched a list several times for each request, and 4% in pruning handouts. The first is now a map, and the second a plain loop.
+  Three pairs on a busy machine then gave 1.04 to 1.24 of 0.4.0's rate singly, and 0.89 to 0.98 in tens.
 - **The first run's miss is probably the fresh memory's.** Its flusher and storage threads took 0.33 and 0.32 of a core, against 0.20. In a surge on another machine, writing to pages that were never used took 4.9% of a node, against 1.1% when calm.
 
 ## Why 220,000 is out of reach
