@@ -33,7 +33,7 @@ Each fixed bug has a file of its own in `bugs/`. [The known issues](../../docs/r
 | The fixes of those thirteen, and of retries' order | 3 | 2 | A full disk reorders Java. Its fix was undone |
 | Load control and stops | 3 | 2 | Both new ones were in that fix of retries' order |
 | A review of changed tests | 3 | 3 | |
-| Thirty machines | 3 | 1 | Logins swamp a returning node |
+| Thirty machines | 3 | 1 | Logins swamp a returning node. The planner can still feed a slow one |
 
 Two of the first eight new bugs lost data, and both came from a guess: that an absent object was one that a loss had deleted, and that a client which asks often can't reach its aliases.
 
