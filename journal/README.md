@@ -941,6 +941,7 @@ Why Quire is built this way. An entry tells how things stood when it was written
 - [cuts-use-up-a-partitions-pieces](bugs/controller/cuts-use-up-a-partitions-pieces.md): with a long retention, a node that slowed often ended with half a share for a week
 - [drained-on-a-starting-nodes-word](bugs/controller/drained-on-a-starting-nodes-word.md): `decommission` said "holds nothing" of a node that held all its replicas
 - [empty-seeds-take-over-a-live-cluster](bugs/controller/empty-seeds-take-over-a-live-cluster.md): a zone returned empty, and the command that status offered emptied the other two
+- [full-links-were-called-healthy](bugs/controller/full-links-were-called-healthy.md): a node said that it held tenants back only while quiet writes were late
 - [one-slow-link-cuts-a-sound-node](bugs/controller/one-slow-link-cuts-a-sound-node.md): absence from any one in-sync set counted as the worst lateness
 - [power-cuts-under-the-controllers](bugs/controller/power-cuts-under-the-controllers.md): the names of the voters' files were never flushed
 - [ratis-closes-under-its-own-threads](bugs/controller/ratis-closes-under-its-own-threads.md): a commit or a step-down could go on after the voter had closed

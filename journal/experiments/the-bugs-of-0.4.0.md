@@ -33,6 +33,7 @@ Each fixed bug has a file of its own in `bugs/`. [The known issues](../../docs/r
 | The fixes of those thirteen, and of retries' order | 3 | 2 | A full disk reorders Java. Its fix was undone |
 | Load control and stops | 3 | 2 | Both new ones were in that fix of retries' order |
 | A review of changed tests | 3 | 3 | |
+| The last changes to load control and stops | 2 | 1 | A rolling restart on slow disks can still reorder Java |
 | Thirty machines | 3 | 1 | Logins swamp a returning node. The planner can still feed a slow one |
 
 Two of the first eight new bugs lost data, and both came from a guess: that an absent object was one that a loss had deleted, and that a client which asks often can't reach its aliases.
@@ -43,7 +44,9 @@ Two of the first eight new bugs lost data, and both came from a guess: that an a
 - A move within one node changes an alias. An overlapping idempotent kafkajs then repeated 7,716 messages, and none on 0.4.0. It was seen once.
 - With 200 prompt readers of 1 MB messages, 12 and 56 SQS receives got 503 after 8 to 18 s, and none on 0.4.0.
 - kafkajs's consumers read 4 to 19% again through moves, against 2 to 3% on 0.4.0.
-- Catching up on full links took 39 to 40 s in three runs, against 19 to 36 on 0.4.0.
+- A request that mixes partitions which have just arrived with some to forward is left out of its node's backlog (`ConnectionWrites.awaitOldLeaders`). Leaving it out only if the node leads them all is untried.
+- Stopping nodes of 0.4.0 in an upgrade once reordered 196 messages and repeated 98, without idempotence.
+- With flushes of 400 ms, hot writes once waited 8.9 s, against 4.3 on 0.4.0.
 - A roll with flushes of 250 ms once gave a wait of 11.6 s, and 34 repeats without idempotence.
 - By reading, two changes of leader within one round of forwarding can reorder Java without idempotence.
 - Seed 77000038 fails as 41000795 does: a move home comes after the checker's silence has begun.

@@ -15,6 +15,6 @@ Each partition that it leads counts for at least the median of the others' (`Mov
 **A wrong first try** counted leaders with a late follower too. A weak node's neighbours then couldn't relieve it, and the test of a node that slows down for hours failed.
 
 **It isn't enough.** In [the next run](../../experiments/thirty-machines-through-a-roll-and-a-lost-zone.md), a node whose host took over half its cores still went from 15 hot partitions to 33. That wasn't traced.
-A node reports holding back only while its quiet writes count as late, so not once their delay has been set aside, nor when its writes wait for a link. Reporting any wait that `WriteWaits` counts is the thing to try next.
+In that build a node reported holding back only while its quiet writes counted as late, so not once their delay had been set aside. [A full link](full-links-were-called-healthy.md) counts too now. Reporting any wait that `WriteWaits` counts is the thing to try next.
 
 **Test.** `PeakFaultsTest.aLeaderThatHoldsProducersBackIsNotTakenForIdle`.

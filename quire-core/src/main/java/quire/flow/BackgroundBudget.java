@@ -86,12 +86,13 @@ public final class BackgroundBudget {
 
     /** For the engine thread. */
     public void tick() {
+        boolean isLinkFull = waits.doHotWritesAwait(WriteWaits.Cause.LINK);
         waits.tick();
         boolean isAnyHeldBack = delay.isAnyHeldBack();
         delay.tick();
         isLate = delay.isLate();
         lateTicksEver = lateTicksEver + (isLate ? 1 : 0);
-        isOverloaded = isAnyHeldBack && isLate;
+        isOverloaded = isAnyHeldBack && (isLate || isLinkFull);
         overloadedTicksEver = overloadedTicksEver + (isOverloaded ? 1 : 0);
         for (int work = 0; work < rates.length; work++) {
             rates[work].tick(delay.warning(), grownBytes[work], nanos.getAsLong());
@@ -126,7 +127,7 @@ public final class BackgroundBudget {
         return (double) lateTicksEver / Ticks.PER_SECOND;
     }
 
-    /** Whether busy tenants want more than they can be given with quiet writes on time. */
+    /** Whether busy tenants want more than they can be given with quiet writes on time, or than a link carries. */
     public boolean isOverloaded() {
         return isOverloaded;
     }

@@ -37,6 +37,11 @@ public final class WriteWaits {
         isWaiting[slot(cause, kind == JournalKind.HOT)] = true;
     }
 
+    /** In this tick. */
+    boolean doHotWritesAwait(Cause cause) {
+        return isWaiting[slot(cause, true)];
+    }
+
     void tick() {
         for (int slot = 0; slot < isWaiting.length; slot++) {
             if (isWaiting[slot]) {

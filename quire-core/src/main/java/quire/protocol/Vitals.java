@@ -23,7 +23,7 @@ import quire.protocol.NodeReport.Delay;
  * @param areRepliesQueued whether it sends clients much, and that has lately met a queue in the network
  * @param flushedBytes rises with each flush; 0 if it isn't told
  * @param flushMicros how long its latest flushes took
- * @param isHoldingBack whether busy tenants are waiting, since its quiet writes are late
+ * @param isHoldingBack whether busy tenants are waiting, since its quiet writes are late or a link is full
  */
 public record Vitals(
         List<Echoes> echoes,

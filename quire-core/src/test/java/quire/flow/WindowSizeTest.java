@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import quire.model.metadata.JournalKind;
 
 /** Tenants flood hot journals, whose batches commit in order at the rate of one path. */
 class WindowSizeTest {
@@ -120,6 +121,17 @@ class WindowSizeTest {
 
         assertThat(budget.overloadedSeconds()).isZero();
         assertThat(budget.lateSeconds()).isZero();
+    }
+
+    @Test
+    void aNodeIsOverloadedWhileTenantsWaitForAFullLinkThoughQuietWritesAreOnTime() {
+        flood(20, List.of("hot"), 10 * MIB, _ -> 8);
+        assertThat(budget.isOverloaded()).isFalse();
+
+        budget.waits().note(WriteWaits.Cause.LINK, JournalKind.HOT);
+        flood(1, List.of("hot"), 10 * MIB, _ -> 8);
+
+        assertThat(budget.isOverloaded()).isTrue();
     }
 
     /** Returns what the window held last. The quiet writes' delay depends on that. */

@@ -228,7 +228,7 @@ public final class Metrics {
         out.counter(
                 "quire.held.back.seconds",
                 budget.overloadedSeconds(),
-                "Time in which it held busy tenants back, since quiet writes were late.");
+                "Time in which it held busy tenants back, since quiet writes were late or a link was full.");
         for (WriteWaits.Cause cause : WriteWaits.Cause.values()) {
             for (boolean isHot : new boolean[] {false, true}) {
                 out.counter(
