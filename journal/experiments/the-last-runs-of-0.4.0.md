@@ -154,3 +154,64 @@ This one ran on six cores of a busy machine, with build `cbecb5a7`. [The results
 
 Seeds 41000001 to 41001000 ran on `162cedd7`. Seed 41000795 failed, with "an idle cluster still flushes, replicates or changes its metadata". Cooled partitions went home 24, 44 and 84 s into the rest, as one that has often turned hot may.
 By reading, `RestPhase` excuses such moves but doesn't extend its limit for them. The check was left as it is.
+
+## As 0.4.0 published them
+
+### Its searches and the runs that missed
+
+**A node of four cores held 50,000 messages a second within the limits in three runs of three. The target of 150,000 has not been held repeatably.**
+Three searches with build `785bcfbb`, on one machine, reached 172,000 to 198,000. On a second machine, whose memory had not been touched first, the release missed the limits at 150,000 in three independent runs of three.
+The host took 1.5% or less in two of those. They carried 436,000 and 450,000 of the 450,000 offered, with a quiet p99 of 257 and 68 ms, and hot reads 15 and 1.2 s late.
+
+For the searches, three nodes shared an otherwise idle 32-core AMD EPYC virtual machine, whose memory had been touched first. They ran TLS and logins, for 3,000 tenants with their own connections and groups, and uploaded to and evicted from MinIO over HTTPS.
+Each rate was held for 60 s, and every message was verified. Data was in memory, so the figures say nothing of disks. [The journal](the-last-runs-of-0.4.0.md#the-sustained-rate) has each step.
+
+```
+benchmarks/service --start-rate 150000
+```
+
+| search | msgs/s for each node | quiet ack p50; p99, ms | cores used, of four | the host took, over the whole run |
+|---|--:|---|--:|--:|
+| First | 172,000 | 9.9; 36 | 3.3 | 0.9% |
+| Second | 188,000 | 11.0; 43 | 3.4 | 0.0% |
+| Third | 198,000 | 11.1; 37 | 3.5 | 0.0% |
+
+- **The rate needs cores that the host leaves alone.** An [earlier search](the-sustained-rate-with-everything-on.md#with-a-cheaper-front-end-and-bucket), in which the host took 14%, reached only 66,000.
+- Without a bucket (`--with tls,tenants,groups`), two searches between those each gave 223,000. One of them isn't fully verified: at a higher rate its readers fell behind the retention of 4 s.
+- Release 0.3.0 sustained about 35,000, on another such machine.
+
+### Beside the last release
+
+On another such machine, 0.3.0 and `9ff87892`, an earlier build of this release, took turns at 50,000 messages a second for each node, which is its share of the service. Everything was on, as above, and both had the newer build's generator.
+Figures are medians of three runs of 60 s, with the worst in brackets. The host took about 2% of the CPU in each build's worst run.
+
+```
+benchmarks/service --rate 50000 --quire LAUNCHER
+```
+
+| | 0.3.0 | `9ff87892` |
+|---|--:|--:|
+| Quiet ack p50, ms | 6.4 (8.3) | 1.8 (2.8) |
+| Quiet ack p99, ms | 95 (154) | 9.8 (16) |
+| Hot read p99, ms | 414 (1,106) | 18 (39) |
+| Cores used, of four | 2.3 (2.3) | 2.1 (2.2) |
+| Runs within [the limits](../../docs/performance/benchmarking.md#what-the-figures-mean) | 0 of 3 | 3 of 3 |
+
+### Its thirty nodes
+
+Thirty nodes shared 20 cores, with their data in memory and without TLS or a bucket. Build `e0449e0d` took turns with 0.3.0, under one generator.
+To save time, [the search was bounded](the-last-runs-of-0.4.0.md#thirty-nodes), and **each rate was held for 30 s, not 60.** Every message of this release was verified.
+
+```
+bin/compare --runs 1 --case quire:150000 -- --start-rate 350000 --ramp 35s --warmup 50s --probe 5s --duration 30s    # a million: --tenants 100000 --touch-all
+```
+
+| build | partitions | msgs/s within the limits, median | each run |
+|---|--:|--:|---|
+| This release | 150,000 | 785,000 | 720,000; 800,000; 785,000 |
+| 0.3.0 | 150,000 | 756,000 | 350,000, while the host took 11%; 756,000; 756,000 |
+| This release | 1,000 | 697,000 | 666,000; 727,000 |
+| This release | 1,000,000 | 653,000 | One run |
+
+**With this generator the rate hardly depends on the number of partitions,** though [another disagrees](the-runs-of-0.5.0.md#flat-throughput): 150,000 carry 1.13 of what 1,000 do, and a million 0.94. It is no clear gain over 0.3.0, since such crowded nodes mostly wait for a core.
+[The first working version](baseline.md) sustained 153,000, but on a real disk and another machine, so the two don't compare.

@@ -23,6 +23,24 @@ Each series had a fresh, otherwise idle 32-core AMD EPYC virtual machine. Builds
   Three pairs on a busy machine then gave 1.04 to 1.24 of 0.4.0's rate singly, and 0.89 to 0.98 in tens.
 - **The first run's miss is probably the fresh memory's.** Its flusher and storage threads took 0.33 and 0.32 of a core, against 0.20. In a surge on another machine, writing to pages that were never used took 4.9% of a node, against 1.1% when calm.
 
+## Calm, with a backlog and overloaded
+
+0.4.0 and `a4157c35`, on memory that had not been touched. Each run had three fresh clusters, at 150,000 a node. "Carried" is the lesser of what was acknowledged and what was read, for all three nodes. The host took 0.4% at most.
+
+| build | calm: quiet p50; p99; hot read p99, ms | cores | 20 s of backlog: carried; quiet p99 | threefold: carried; quiet p99 | changes of in-sync sets |
+|---|---|--:|---|---|--:|
+| 0.4.0 | 22; **259**; **31,982** | 3.16 | 495,000; 91 | 470,000; 87 | 4 |
+| `a4157c35` | 10; 44; **10,748** | 3.30 | 477,000; **103** | 498,000; 78 | 0 |
+| 0.4.0 | 8.5; 36; 291 | 3.15 | 476,000; 88 | 495,000; 72 | 26 |
+| `a4157c35` | 9.1; 35; 140 | 3.28 | 506,000; 81 | 481,000; **109** | 0 |
+| 0.4.0 | 7.3; 30; 143 | 3.03 | 531,000; 95 | 510,000; 73 | 0 |
+| `a4157c35` | 7.9; 36; 159 | 3.16 | 517,000; 84 | 528,000; 80 | 0 |
+
+- **0.4.0 already carried more than its rate while behind,** on this machine. The work on load control gained no rate here, and at best made up for the second read.
+- Both builds' first calm runs fell behind in the warm-up. The newer then carried 469,000 a second, and the older 451,000. Why they fell behind wasn't traced.
+- While the newer was behind, hot writes waited for the window 65 to 69% of the time, for a link 29 to 46%, and for the feed 11 to 36%. Quiet writes never counted as late.
+  **The links were loopback,** so a receiver that is short of CPU still passes for a full link. With 0.6 of a core idle, that and the window's fixed limit are the next things to try.
+
 ## Why 220,000 is out of reach
 
 A profile of one node at 150,000, in percent of its 2.9 cores.
