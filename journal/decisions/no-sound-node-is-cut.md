@@ -88,3 +88,5 @@ Three were those whose hosts took most, 0.46 to 1.45 of four cores, against a me
 Demotion wasn't switched off. It and `NodeCapacity` now double their waits through one class, `Relapses`. `Penalties` counts time that has passed rather than time done well, and stays apart.
 
 **Named times** in membership and balance went from 48 to 45, far short of half. Eighteen of them judge faults rather than load.
+
+**The quick return came back,** since [a review](../experiments/review-of-tests-changed-with-load-control.md) showed what its deletion cost. Returning to a relapse's first cut overloaded a far weaker node again, and failed `SlowNodeTest`. So it returns only to a share that it has been on time with.

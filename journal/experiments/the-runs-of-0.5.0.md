@@ -41,6 +41,21 @@ Each series had a fresh, otherwise idle 32-core AMD EPYC virtual machine. Builds
 - While the newer was behind, hot writes waited for the window 65 to 69% of the time, for a link 29 to 46%, and for the feed 11 to 36%. Quiet writes never counted as late.
   **The links were loopback,** so a receiver that is short of CPU still passes for a full link. With 0.6 of a core idle, that and the window's fixed limit are the next things to try.
 
+## A rolling restart
+
+Three of six nodes of two cores, at 190,000 a second, with 60 tenants on Java's own clients. **The host starved the first pair,** whose CPUs waited 3,763 and 440 s for it, against under 1 s in the others.
+
+| build | a Java client's longest wait; the generator's, ms | bad seconds | the worst second's quiet p99, ms |
+|---|---|---|--:|
+| 0.4.0, which ran out of time unverified | 9,055; 140,509 | 141 of 141 | 7,471 |
+| `06be233c` | 576; 399 | 18 of 81 | 118 |
+| 0.4.0 | 870; 827 | 6 of 70 | 590 |
+| `06be233c` | 311; 230 | 5 of 74 | 71 |
+| 0.4.0 | 665; 631 | 9 of 71 | 367 |
+| `06be233c` | 397; 373 | 5 of 78 | 61 |
+
+A node with half its CPU wasn't timed on such a machine.
+
 ## Why 220,000 is out of reach
 
 A profile of one node at 150,000, in percent of its 2.9 cores.

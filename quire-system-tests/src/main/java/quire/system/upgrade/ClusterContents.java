@@ -53,7 +53,14 @@ public final class ClusterContents {
                     .flatMap(config -> config.entries().stream())
                     .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
                     .forEach(entry -> lines.add("topic " + topic.name() + " " + entry.name() + "=" + entry.value()));
-            List<MoveClient.Route> routes = moves.routes(topic.name());
+            List<MoveClient.Route> routes = new ArrayList<>();
+            // A partition lists no pieces while its journal is being handed over.
+            Await.until("a leader serves each partition of " + topic.name(), LIMIT, () -> {
+                routes.clear();
+                routes.addAll(moves.routes(topic.name()));
+                return !routes.isEmpty()
+                        && routes.stream().noneMatch(route -> route.pieces().isEmpty());
+            });
             IntStream.range(0, topic.partitions().size()).forEach(index -> {
                 partitions.add(new TopicPartition(topic.name(), index));
                 lines.add("partition " + partitions.getLast() + " " + routes.get(index));
