@@ -72,7 +72,7 @@ public final class NodeCapacity {
     /** It has relapsed, or may have under an earlier controller. */
     private boolean isKnownWeak;
 
-    /** What its last relapse left it. The long pause comes here, not further down, where a passing fault may have put it since. */
+    /** What it has been on time with since its last relapse. The long pause comes here, not further down, where a passing fault may have put it since. */
     private int pausePercent;
 
     /** @param known from the node's row, so that a new controller goes on where the last one was */
@@ -125,6 +125,8 @@ public final class NodeCapacity {
             int step = isKnownWeak && lateness > QUICK ? (int) Math.ceil(WARY_STEP * percent) : STEP;
             // Less than half a step would move nothing.
             set(percent + step + step / 2 >= FULL ? FULL : percent + step, "keeps up");
+        } else if (isKnownWeak && !relapses.hasReturned() && onTimeSeconds >= STEP_SECONDS) {
+            pausePercent = percent;
         }
     }
 
@@ -156,7 +158,7 @@ public final class NodeCapacity {
         set(Math.min(percent, (int) most), reason);
         if (relapses.hasReturned()) {
             isKnownWeak = true;
-            pausePercent = percent;
+            pausePercent = 0;
         }
         relapses.noteFailure();
     }
